@@ -8,9 +8,6 @@
 
 | Symptom | Suspected cause | Script |
 |---|---|---|
-| The retry of SERIALIZABLE `SELECT; UPDATE` gets 40001 again, and some of 50 such clients never commit | Only a write reserves, and by then the SELECT has pinned the snapshot | `serializable_retry_does_not_reserve.py`, `manual/serializable_retry_starves.py` |
-| Every attempt to declare a unique key beside inserts gets 40001 | `DefinitionRunner` reads the whole table, but does not call `Reservations` | `unique_key_declaration_never_reserves.py` |
-| A reserving MERGE gets 40001 while a replaced coordinator still runs | That process hears no renewals, and `CommitRouter.releaseReservation` needs no admission | `replaced_coordinator_releases_reservations.py` |
 | dbt's table and incremental models get 40001 if their source is written | The commit validates the reads of CREATE TABLE AS | `dbt_models_conflict_with_cdc.py` |
 | Under a second permissive policy, writers of different rows get 40001. A regression | The policies are joined with OR, and `fitsReadSet` accepts a subquery only as a whole conjunct | `second_policy_makes_all_writes_conflict.py` |
 | An unrelated CREATE USER or CREATE TABLE gives 40001 to writes under a policy that reads roles or privileges. A regression | `AccessDigests.computeDigest` covers all roles, and all objects of a role | `unrelated_ddl_aborts_policy_writes.py` |

@@ -654,7 +654,9 @@ public final class SnapshotEditor {
             new Reservation(
                 added.ownerId(),
                 Math.min(existing.startSequence(), added.startSequence()),
-                added.targetTableId(),
+                Stream.concat(existing.targetTableIds().stream(), added.targetTableIds().stream())
+                    .distinct()
+                    .toList(),
                 Stream.concat(existing.reads().stream(), added.reads().stream()).toList(),
                 existing.admitsNewRows() && added.admitsNewRows()));
         reservations = List.copyOf(next);

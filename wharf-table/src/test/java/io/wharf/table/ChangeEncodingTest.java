@@ -99,7 +99,7 @@ class ChangeEncodingTest {
         new Change.ReplaceIndexes(7, List.of(8L), null),
         "f2011309070000000000000012080800000000000000");
     assertEncoding(
-        new Change.Reserve(new Reservation(OWNER_ID, 3, 7, List.of(READ), false)),
+        new Change.Reserve(new Reservation(OWNER_ID, 3, List.of(7L), List.of(READ), false)),
         "6a510a12090100000000000000110200000000000000100319070000000000000022300907000000"
             + "0000000010021a1c080112080a06424947494e541a0c0a02080a10011a02080c2001200122020109"
             + "2a016b");

@@ -40,6 +40,6 @@ class ReservationTest {
     ScanRead read =
         new ScanRead(
             TABLE_ID, 0, Map.of(fieldId, domain), new byte[0], objectNames, false, Map.of(), null);
-    return new Reservation(UUID.randomUUID(), 0, TABLE_ID, List.of(read), false);
+    return new Reservation(UUID.randomUUID(), 0, List.of(TABLE_ID), List.of(read), false);
   }
 }

@@ -17,6 +17,7 @@ import io.wharf.table.commit.CommitRequest;
 import io.wharf.table.log.CommitLog;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.CommitOutcome;
+import io.wharf.table.model.Reservation;
 import java.time.Duration;
 import java.util.Set;
 import java.util.UUID;
@@ -52,6 +53,9 @@ final class CommitRouter {
   /** A submission is copied several times, here and on every other coordinator. */
   private static final long MIN_LARGE_SUBMISSION_BYTES = HeapShare.HEAP_BYTES / 256;
 
+  /** The number of waits for reservations after which a writer needs a position among them. */
+  private static final int MAX_UNQUEUED_WAIT_COUNT = 3;
+
   /** The only unknown outcome that a slow validation causes. */
   private static final CommitOutcome.Unknown STALLED =
       new CommitOutcome.Unknown("the leader responds, but has not replied to a commit");
@@ -83,15 +87,22 @@ final class CommitRouter {
 
   /** Returns once the commit is durable and applied to the local log. */
   CommitOutcome.Committed commit(CommitRequest request) {
-    return commit(request, Duration.ZERO, () -> {});
+    return commit(request, Duration.ZERO, () -> {}, () -> {});
   }
 
-  /** Bounds the waits for reservations by {@code lockTimeout} and {@code cancellationCheck}. */
+  /**
+   * Bounds the waits for reservations by {@code lockTimeout} and {@code cancellationCheck}.
+   *
+   * @param enqueueAction logs a reservation for a request that has none, and is blocked repeatedly
+   */
   CommitOutcome.Committed commit(
-      CommitRequest request, Duration lockTimeout, Runnable cancellationCheck) {
+      CommitRequest request,
+      Duration lockTimeout,
+      Runnable cancellationCheck,
+      Runnable enqueueAction) {
     activeCommitCount.incrementAndGet();
     try {
-      return submitUntilDecided(request, lockTimeout, cancellationCheck);
+      return submitUntilDecided(request, lockTimeout, cancellationCheck, enqueueAction);
     } finally {
       activeCommitCount.decrementAndGet();
     }
@@ -103,7 +114,12 @@ final class CommitRouter {
   }
 
   private CommitOutcome.Committed submitUntilDecided(
-      CommitRequest request, Duration lockTimeout, Runnable cancellationCheck) {
+      CommitRequest request,
+      Duration lockTimeout,
+      Runnable cancellationCheck,
+      Runnable enqueueAction) {
+    UUID statementId = request.summary().id();
+    int waitCount = 0;
     Deadline lockDeadline = null;
     Deadline resolutionDeadline = null;
     CommitOutcome.Aborted abortRequest = null;
@@ -120,8 +136,11 @@ final class CommitRouter {
         case CommitOutcome.Blocked blocked -> {
           lockDeadline = lockDeadline != null ? lockDeadline : Deadline.after(clock, lockTimeout);
           try {
-            awaitBlocker(
-                request.summary().id(), blocked.ownerId(), lockDeadline, cancellationCheck);
+            if (++waitCount > MAX_UNQUEUED_WAIT_COUNT
+                && log.getLatest().findReservation(statementId) == null) {
+              enqueueAction.run();
+            }
+            awaitBlocker(statementId, blocked.ownerId(), lockDeadline, cancellationCheck);
           } catch (WharfException e) {
             if (resolutionDeadline == null) {
               throw e;
@@ -177,13 +196,21 @@ final class CommitRouter {
   }
 
   /**
-   * A statement that waits long gives up its own reservation, so that it blocks nobody. It will be
-   * refused anyway, unless its blocker fails.
+   * A statement that waits long gives up the rows that it has reserved, so that it blocks nobody.
+   * It will be refused anyway, unless its blocker fails.
    */
   private void awaitBlocker(
       UUID statementId, UUID blockerId, Deadline deadline, Runnable cancellationCheck) {
     reservationWaiters.requireEnd(
-        blockerId, deadline, cancellationCheck, () -> releaseReservation(statementId));
+        blockerId,
+        deadline,
+        cancellationCheck,
+        () -> {
+          Reservation own = log.getLatest().findReservation(statementId);
+          if (own != null && !own.reads().isEmpty()) {
+            releaseReservation(statementId);
+          }
+        });
   }
 
   /**

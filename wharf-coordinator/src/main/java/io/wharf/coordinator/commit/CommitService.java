@@ -34,7 +34,9 @@ import io.wharf.tuning.RoundTripCounter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
@@ -92,7 +94,8 @@ public final class CommitService implements AutoCloseable {
     router = new CommitRouter(log, runtime, follower, waiters);
     membership = new CoordinatorMembership(log, runtime, follower, router, addresses, options);
     readBarrier = new ReadBarrier(log, follower, membership, runtime.clock(), timers);
-    reservations = new PredicateLockManager(log, runtime, follower, router, waiters);
+    reservations =
+        new PredicateLockManager(log, runtime, follower, router, waiters, membership::isAdmitted);
     LogSummaries summaries = new LogSummaries(log, LogSummaries.DEFAULT_SEGMENT_ENTRIES);
     maintenance =
         new LogMaintenance(
@@ -281,7 +284,7 @@ public final class CommitService implements AutoCloseable {
     long startNanos = runtime.clock().getNanos();
     CommitOutcome.Committed committed =
         StatementProgress.callInPhase(
-            WritePhase.COMMIT, () -> router.commit(request, lockTimeout, cancellationCheck));
+            WritePhase.COMMIT, () -> commitInTurn(request, lockTimeout, cancellationCheck));
     timers.recordEnd(Phase.COMMIT, startNanos);
     RoundTripCounter.getCurrent().addRoundTrips(1);
     try {
@@ -292,6 +295,33 @@ public final class CommitService implements AutoCloseable {
           request, "this node was removed from the coordinator list: " + e.getMessage());
     }
     return committed;
+  }
+
+  /**
+   * A writer that reservations block again and again logs one of no rows. That blocks nobody, but
+   * younger reservations then no longer block the writer.
+   */
+  private CommitOutcome.Committed commitInTurn(
+      CommitRequest request, Duration lockTimeout, Runnable cancellationCheck) {
+    List<ReservationLease> leases = new ArrayList<>();
+    Runnable enqueueAction =
+        () ->
+            leases.add(
+                reservations.reserve(
+                    new Reservation(
+                        request.summary().id(),
+                        request.snapshotSequence(),
+                        request.listChangedTableIds(),
+                        List.of(),
+                        false),
+                    Set.of(),
+                    lockTimeout,
+                    cancellationCheck));
+    try {
+      return router.commit(request, lockTimeout, cancellationCheck, enqueueAction);
+    } finally {
+      leases.forEach(ReservationLease::close);
+    }
   }
 
   /**
@@ -310,12 +340,17 @@ public final class CommitService implements AutoCloseable {
   /**
    * Logs a reservation, and waits up to {@code lockTimeout} for older ones on the same keys. Take
    * the statement's snapshot afterward. A second call for one transaction extends its reservation.
+   *
+   * @param contendedTableIds the tables for which it waits for every older writer's reservation
    */
   public ReservationLease reserve(
-      Reservation reservation, Duration lockTimeout, Runnable cancellationCheck) {
+      Reservation reservation,
+      Set<Long> contendedTableIds,
+      Duration lockTimeout,
+      Runnable cancellationCheck) {
     requireAdmission();
     RoundTripCounter.getCurrent().addRoundTrips(1);
-    return reservations.reserve(reservation, lockTimeout, cancellationCheck);
+    return reservations.reserve(reservation, contendedTableIds, lockTimeout, cancellationCheck);
   }
 
   /** See {@link CommitRouter#countRunnableCommits}. */

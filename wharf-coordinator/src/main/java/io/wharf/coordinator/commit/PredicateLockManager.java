@@ -15,6 +15,7 @@ import io.wharf.table.log.CommitLog;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.Reservation;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -22,13 +23,15 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Logs, renews and expires reservations. Renewals are not logged: every coordinator hears them, and
- * releases a reservation that it has not heard of for {@link #EXPIRY_TICKS} ticks.
+ * releases a reservation that it has not heard of for {@link #EXPIRY_TICKS} ticks. Only an admitted
+ * coordinator does so, because renewals go to no other.
  */
 final class PredicateLockManager {
   static final Duration TICK_INTERVAL = Duration.ofMillis(250);
@@ -44,6 +47,7 @@ final class PredicateLockManager {
   private final LogFollower follower;
   private final CommitRouter router;
   private final ReservationWaiters waiters;
+  private final Predicate<Snapshot> isAdmitted;
   private final Set<UUID> renewedOwnerIds = ConcurrentHashMap.newKeySet();
 
   /** The owners that were active since the last tick, which may have missed a short statement. */
@@ -62,7 +66,9 @@ final class PredicateLockManager {
       CommitRuntime runtime,
       LogFollower follower,
       CommitRouter router,
-      ReservationWaiters waiters) {
+      ReservationWaiters waiters,
+      Predicate<Snapshot> isAdmitted) {
+    this.isAdmitted = isAdmitted;
     this.log = log;
     this.transport = runtime.transport();
     this.clock = runtime.clock();
@@ -72,7 +78,10 @@ final class PredicateLockManager {
   }
 
   ReservationLease reserve(
-      Reservation reservation, Duration lockTimeout, Runnable cancellationCheck) {
+      Reservation reservation,
+      Set<Long> contendedTableIds,
+      Duration lockTimeout,
+      Runnable cancellationCheck) {
     UUID ownerId = reservation.ownerId();
     setRenewed(ownerId, true);
     try {
@@ -84,10 +93,10 @@ final class PredicateLockManager {
       }
       Deadline deadline = Deadline.after(clock, lockTimeout);
       // The overlap is only probable, so a timeout is no error: the commit checks rows.
-      UUID predecessorId = findPredecessor(reservation);
+      UUID predecessorId = findPredecessor(reservation, contendedTableIds);
       while (predecessorId != null
           && waiters.awaitEnd(predecessorId, deadline, cancellationCheck)) {
-        predecessorId = findPredecessor(reservation);
+        predecessorId = findPredecessor(reservation, contendedTableIds);
       }
       return new ReservationLease(this, ownerId);
     } catch (WharfException e) {
@@ -150,6 +159,10 @@ final class PredicateLockManager {
         known.getReservations().stream().map(Reservation::ownerId).collect(Collectors.toSet());
     ticksSinceRenewal.keySet().retainAll(liveOwnerIds);
     idleTicks.keySet().retainAll(liveOwnerIds);
+    if (!isAdmitted.test(known)) {
+      ticksSinceRenewal.clear();
+      return;
+    }
     for (UUID ownerId : liveOwnerIds) {
       if (ticksSinceRenewal.merge(ownerId, 1, Integer::sum) % EXPIRY_TICKS == 0) {
         release(ownerId);
@@ -188,11 +201,16 @@ final class PredicateLockManager {
                         || TableKind.of(table.getDefinition()) == TableKind.ERASURE_REQUESTS));
   }
 
-  /** Returns the owner of the youngest older reservation on the same keys, or null if none. */
-  private @Nullable UUID findPredecessor(Reservation reservation) {
+  /**
+   * Returns the owner of the youngest older reservation on the same keys, or with a target among
+   * {@code contendedTableIds}, or null if none.
+   */
+  private @Nullable UUID findPredecessor(Reservation reservation, Set<Long> contendedTableIds) {
     boolean isOlder = false;
     for (Reservation other : log.getLatest().getReservations().reversed()) {
-      if (isOlder && reservation.shouldQueueBehind(other)) {
+      if (isOlder
+          && (reservation.shouldQueueBehind(other)
+              || !Collections.disjoint(contendedTableIds, other.targetTableIds()))) {
         return other.ownerId();
       }
       isOlder |= other.ownerId().equals(reservation.ownerId());

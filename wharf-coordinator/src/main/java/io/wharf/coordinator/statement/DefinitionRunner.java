@@ -107,9 +107,16 @@ public final class DefinitionRunner {
         drop.names().stream().flatMap(name -> dropSchema(scope, name, drop.cascade())).toList());
   }
 
-  Results runAlterTable(StatementScope scope, BoundStatement.AlterTable alter) {
+  Results runAlterTable(StatementScope initialScope, BoundStatement.AlterTable alter) {
     List<Change> changes = List.of(new Change.AlterTable(alter.table()));
-    scope.transactions().requireWritable(alter.commandTag());
+    initialScope.transactions().requireWritable(alter.commandTag());
+    StatementScope scope =
+        alter.uniqueCheck() == null
+            ? initialScope
+            : Reservations.reserveTableIfNeeded(
+                initialScope,
+                alter.table(),
+                initialScope.withChanges(changes).plan(alter.uniqueCheck()));
     scope
         .transactions()
         .getTransaction()

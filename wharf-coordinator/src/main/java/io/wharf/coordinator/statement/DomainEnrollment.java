@@ -178,7 +178,11 @@ final class DomainEnrollment {
     scope
         .transactions()
         .reserveReads(
-            transaction.getSnapshotSequence(), member.id(), reads, false, scope.cancellation());
+            transaction.getSnapshotSequence(),
+            List.of(member.id()),
+            reads,
+            false,
+            scope.cancellation());
     StatementScope current = scope.refreshSnapshot();
     transaction.record(reads, List.of());
     return current;

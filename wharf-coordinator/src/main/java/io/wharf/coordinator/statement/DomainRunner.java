@@ -62,8 +62,9 @@ final class DomainRunner {
     return Results.ofWrite(new WriteResult(commandTag, 0));
   }
 
-  private Results runErase(StatementScope scope, BoundStatement.EraseFromDomain erase) {
-    scope.transactions().requireWritable("ERASE");
+  private Results runErase(StatementScope initialScope, BoundStatement.EraseFromDomain erase) {
+    initialScope.transactions().requireWritable("ERASE");
+    StatementScope scope = erasures.reserveKeyQuery(initialScope, erase.domain(), erase.keys());
     AtomicReference<Value> requestId = new AtomicReference<>(Value.NULL);
     List<Value> keys =
         erasures.evaluateKeys(

@@ -49,9 +49,9 @@ public final class EraseRunner {
     this.modifications = modifications;
   }
 
-  Results run(StatementScope scope, BoundStatement.Erase erase) {
-
-    scope.transactions().requireWritable("ERASE");
+  Results run(StatementScope initialScope, BoundStatement.Erase erase) {
+    initialScope.transactions().requireWritable("ERASE");
+    StatementScope scope = reserveKeyQuery(initialScope, erase.table(), erase.keys());
     List<Value> keys = evaluateKeys(scope, erase.keys(), _ -> {});
     long rowCount = 0;
     if (!keys.isEmpty()) {
@@ -61,6 +61,13 @@ public final class EraseRunner {
       recordChange(scope, Change.Erase.of(erase.table().id(), keyCount));
     }
     return Results.ofWrite(new WriteResult("ERASE " + rowCount, rowCount));
+  }
+
+  /** Returns the scope in which an ERASE from {@code target} must evaluate its {@code keys}. */
+  StatementScope reserveKeyQuery(
+      StatementScope scope, TableDefinition target, LogicalStatement.Query keys) {
+    return Reservations.reserveQueryOfRetry(
+        scope, target, () -> executor.describeReads(scope, scope.plan(keys), null));
   }
 
   /** Returns the first column of {@code query}, and shows each batch of it to {@code observer}. */

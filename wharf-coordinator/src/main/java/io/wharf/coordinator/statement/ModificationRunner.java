@@ -112,9 +112,10 @@ public final class ModificationRunner {
     List<PlannedWrite> writes = Lists.mapAll(statements, statement -> planWrite(scope, statement));
     if (writes.stream()
         .allMatch(write -> Reservations.isPermitted(scope, write.modification().table()))) {
-      PlannedWrite _ =
+      StatementScope _ =
           Reservations.reserveReads(
-              writes.getFirst(),
+              scope,
+              Lists.mapAll(writes, write -> write.modification().table()),
               writes.stream()
                   .flatMap(write -> executor.describeReads(scope, write.plan(), null).stream())
                   .toList(),
@@ -134,12 +135,8 @@ public final class ModificationRunner {
       Consumer<Batch> sink) {
     DistributedPlan plan = firstScope.plan(select.query());
     StatementScope scope =
-        firstScope.transactions().isRetryingAfterConflict()
-                && !plan.reads().isEmpty()
-                && Reservations.isPermitted(firstScope, target)
-            ? Reservations.reserveReads(
-                firstScope, target, executor.describeReads(firstScope, plan, null), false)
-            : firstScope;
+        Reservations.reserveQueryOfRetry(
+            firstScope, target, () -> executor.describeReads(firstScope, plan, null));
     try {
       Execution execution = executor.executeQuery(scope, plan);
       try (Results results =

@@ -14,11 +14,13 @@ import io.wharf.sql.plan.LogicalStatement;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
 import io.wharf.statistics.Domain;
+import io.wharf.table.TableState;
 import io.wharf.table.commit.Transaction;
 import io.wharf.table.model.ScanRead;
 import io.wharf.tuning.FastPath;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Decides which writes reserve their read set, and logs their reservations. */
@@ -68,12 +70,15 @@ final class Reservations {
   static PlannedWrite reserveReads(
       PlannedWrite write, List<ScanRead> reads, boolean admitsNewRows) {
     return write.withScope(
-        reserveReads(write.scope(), write.modification().table(), reads, admitsNewRows));
+        reserveReads(write.scope(), List.of(write.modification().table()), reads, admitsNewRows));
   }
 
   /** Logs or extends the reservation, and then returns {@code scope} on a newer snapshot. */
   static StatementScope reserveReads(
-      StatementScope scope, TableDefinition target, List<ScanRead> reads, boolean admitsNewRows) {
+      StatementScope scope,
+      List<TableDefinition> targets,
+      List<ScanRead> reads,
+      boolean admitsNewRows) {
     StatementProgress.runInPhase(
         WritePhase.RESERVATION,
         () ->
@@ -81,11 +86,39 @@ final class Reservations {
                 .transactions()
                 .reserveReads(
                     scope.catalog().getSnapshot().getSequence(),
-                    target.id(),
+                    targets.stream().map(TableDefinition::id).toList(),
                     reads,
                     admitsNewRows,
                     scope.cancellation()));
     return scope.refreshSnapshot();
+  }
+
+  /**
+   * In a retry, reserves the reads of a query that belongs to a write of {@code target}. Returns
+   * the scope in which the query must run.
+   */
+  static StatementScope reserveQueryOfRetry(
+      StatementScope scope, TableDefinition target, Supplier<List<ScanRead>> readSupplier) {
+    List<ScanRead> reads =
+        scope.transactions().isRetryingAfterConflict() && isPermitted(scope, target)
+            ? readSupplier.get()
+            : List.of();
+    return reads.isEmpty() ? scope : reserveReads(scope, List.of(target), reads, false);
+  }
+
+  /**
+   * Reserves the whole of {@code table} for a statement that checks all its rows with {@code plan},
+   * if that is long or a retry. Returns the scope in which the plan must run.
+   */
+  static StatementScope reserveTableIfNeeded(
+      StatementScope scope, TableDefinition table, DistributedPlan plan) {
+    TableState committed = scope.transactions().getTransaction().getBase().findTable(table.id());
+    return committed != null
+            && !TableDefinition.isTemporarySchema(table.schemaName())
+            && (scope.transactions().isRetryingAfterConflict() || isLong(plan, scope.catalog()))
+        ? reserveReads(
+            scope, List.of(table), List.of(ScanRead.ofWholeTable(committed.getDefinition())), false)
+        : scope;
   }
 
   /**

@@ -558,6 +558,7 @@ public final class StatementLifecycle {
       @Nullable List<ResultColumn> expectedColumns,
       long startMicroseconds) {
     session.objects().getStatementMemory().close();
+    session.transactions().reserveConflictedReads(source, cancellation);
     StatementBinder.Bound bound =
         binder.bindStatement(
             source, Expressions.getTypes(parameters), startMicroseconds, cancellation);

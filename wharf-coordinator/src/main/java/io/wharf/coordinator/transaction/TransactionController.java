@@ -18,6 +18,7 @@ import io.wharf.coordinator.workload.RoleLimits;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.collection.Lists;
+import io.wharf.sql.parser.SourceStatement;
 import io.wharf.sql.plan.EvaluationContext;
 import io.wharf.table.Snapshot;
 import io.wharf.table.commit.CatalogRead;
@@ -37,6 +38,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.HashTreePSet;
 import org.pcollections.PSet;
@@ -102,7 +104,15 @@ public final class TransactionController {
   private Consumer<Transaction> commitListener = _ -> {};
   private int maxSavepointCount;
   private long startMicroseconds;
-  private boolean isRetryingAfterConflict;
+
+  /** The number of conflicts since the session's last commit of a write. */
+  private int conflictCount;
+
+  /** Null unless the last conflict was that of a pinned snapshot, and its retry has not begun. */
+  private @Nullable ConflictedReads conflictedReads;
+
+  /** That of the transaction's first statement. Null until then, or if no snapshot is pinned. */
+  private @Nullable Long firstFingerprint;
 
   public TransactionController(
       CommitService commits,
@@ -221,7 +231,7 @@ public final class TransactionController {
     for (int redoCount = earlierCount; ; redoCount++) {
       discardTransaction();
       getTransaction().recordCatalogReads(definitions);
-      isRetryingAfterConflict = true;
+      conflictCount = Math.max(1, conflictCount);
       try {
         if (redoLog.redoWrites(user.getRole().name(), cancellation::throwIfRequested)) {
           return redoCount;
@@ -305,7 +315,7 @@ public final class TransactionController {
 
   /** Returns whether the session's last attempt to write ended in a conflict. */
   public boolean isRetryingAfterConflict() {
-    return isRetryingAfterConflict;
+    return conflictCount > 0;
   }
 
   public EvaluationContext getEvaluationContext() {
@@ -392,12 +402,16 @@ public final class TransactionController {
 
   public void requireWritable(String commandName) {
     beginImplicit();
-    if (getSettings().isOn(Setting.READ_ONLY) || !getSettings().readsFreshSnapshots()) {
+    if (!isWritable()) {
       throw WharfException.format(
           SqlState.READ_ONLY_SQL_TRANSACTION,
           "cannot execute %s in a read-only transaction",
           commandName);
     }
+  }
+
+  private boolean isWritable() {
+    return !getSettings().isOn(Setting.READ_ONLY) && getSettings().readsFreshSnapshots();
   }
 
   /** See {@link Transaction#suspendReadValidation}. */
@@ -408,15 +422,49 @@ public final class TransactionController {
   /** Reserves {@code reads} until the transaction ends. */
   public void reserveReads(
       long startSequence,
-      long targetTableId,
+      List<Long> targetTableIds,
       List<ScanRead> reads,
       boolean admitsNewRows,
       Cancellation cancellation) {
+    logReservation(
+        new Reservation(
+            getTransaction().getId(), startSequence, targetTableIds, reads, admitsNewRows),
+        cancellation);
+  }
+
+  /**
+   * Called before {@code source} is bound for its execution. If it begins the retry of a
+   * transaction with a pinned snapshot, this reserves what the failed attempt has read.
+   */
+  public void reserveConflictedReads(SourceStatement source, Cancellation cancellation) {
+    if (firstFingerprint != null || !getTransaction().pinsSnapshot()) {
+      return;
+    }
+    firstFingerprint = source.computeFingerprint();
+    ConflictedReads previous = conflictedReads;
+    if (previous != null && previous.firstFingerprint() == firstFingerprint && isWritable()) {
+      conflictedReads = null;
+      logReservation(
+          previous.createReservation(getTransaction().getId(), commits.getLastKnownSnapshot()),
+          cancellation);
+    }
+  }
+
+  /**
+   * The overlap with older reservations is only estimated. A retry waits for all writers of a table
+   * if it reads the whole table, or if an earlier retry has lost.
+   */
+  private void logReservation(Reservation reservation, Cancellation cancellation) {
+    Set<Long> contendedTableIds =
+        reservation.reads().stream()
+            .filter(read -> conflictCount > (read.coversWholeTable() ? 0 : 1))
+            .map(ScanRead::tableId)
+            .collect(Collectors.toSet());
     getTransaction().unpinIfUnused();
     lease =
         commits.reserve(
-            new Reservation(
-                getTransaction().getId(), startSequence, targetTableId, reads, admitsNewRows),
+            reservation,
+            contendedTableIds,
             getSettings().lockTimeout,
             cancellation::throwIfRequested);
     lease.pauseRenewalWhile(channel::isStalled);
@@ -601,7 +649,8 @@ public final class TransactionController {
   }
 
   private void commitWrites(WriteResult write, Cancellation cancellation) {
-    isRetryingAfterConflict = false;
+    int earlierConflictCount = conflictCount;
+    forgetConflicts();
     IdempotencyKey key =
         keyed != null && IdempotencyKeyScope.usesKey(writeEffects)
             ? keyed.toKey(getTransaction().listChanges())
@@ -611,9 +660,24 @@ public final class TransactionController {
     }
     CommitRequest request =
         addAuditRows(getTransaction().toRequest(write.commandTag(), write.rowCount(), key));
-    committer.reportVersion(
-        trackConflict(() -> committer.commit(request, keyed, getSettings(), cancellation)),
-        getSettings());
+    try {
+      committer.reportVersion(
+          committer.commit(request, keyed, getSettings(), cancellation), getSettings());
+    } catch (WharfException e) {
+      if (e.getSqlState() == SqlState.SERIALIZATION_FAILURE) {
+        conflictCount = earlierConflictCount + 1;
+        // A user who can write no permanent table must block no writer.
+        if (firstFingerprint != null && getTransaction().hasDurableWrite()) {
+          conflictedReads = ConflictedReads.of(firstFingerprint, request);
+        }
+      }
+      throw e;
+    }
+  }
+
+  private void forgetConflicts() {
+    conflictCount = 0;
+    conflictedReads = null;
   }
 
   private CommitRequest addAuditRows(CommitRequest request) {
@@ -632,7 +696,7 @@ public final class TransactionController {
   }
 
   private void commitRetry(KeyedTransaction retry, Cancellation cancellation) {
-    isRetryingAfterConflict = false;
+    forgetConflicts();
     retry.requireCompleteRetry();
     committer.commitRetry(
         getTransaction().toRequest("COMMIT", 0, null),
@@ -645,7 +709,9 @@ public final class TransactionController {
     try {
       return action.get();
     } catch (WharfException e) {
-      isRetryingAfterConflict |= e.getSqlState() == SqlState.SERIALIZATION_FAILURE;
+      if (e.getSqlState() == SqlState.SERIALIZATION_FAILURE) {
+        conflictCount++;
+      }
       throw e;
     }
   }
@@ -693,6 +759,7 @@ public final class TransactionController {
     discardTransaction();
     redoLog.reset();
     lostWriteFailure = null;
+    firstFingerprint = null;
     initialState = null;
     lastWrite = null;
     writeEffects = HashTreePSet.empty();

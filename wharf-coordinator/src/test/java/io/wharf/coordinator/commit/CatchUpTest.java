@@ -133,7 +133,9 @@ class CatchUpTest {
               _ ->
                   node.service
                       .reserve(
-                          new Reservation(ownerId, 0, TestCluster.TABLE_ID, List.of(), false),
+                          new Reservation(
+                              ownerId, 0, List.of(TestCluster.TABLE_ID), List.of(), false),
+                          Set.of(),
                           Duration.ZERO,
                           () -> {})
                       .setIdle(true));

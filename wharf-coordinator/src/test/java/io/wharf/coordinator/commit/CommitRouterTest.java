@@ -60,7 +60,10 @@ class CommitRouterTest {
       assertThatThrownBy(
               () ->
                   router.commit(
-                      createRequest("canceled", LARGE_BYTES), Duration.ZERO, cancellation))
+                      createRequest("canceled", LARGE_BYTES),
+                      Duration.ZERO,
+                      cancellation,
+                      () -> {}))
           .hasFieldOrPropertyWithValue("sqlState", SqlState.QUERY_CANCELED);
       router.commit(createRequest("small", 1));
       firstReply.complete(null);

@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
@@ -261,9 +262,10 @@ class CommitServiceTest {
         new Reservation(
             transaction.getId(),
             node.service.getLastKnownSnapshot().getSequence(),
-            TABLE_ID,
+            List.of(TABLE_ID),
             List.of(TestCluster.createRead(key)),
             false),
+        Set.of(),
         Duration.ZERO,
         () -> {});
   }

@@ -14,6 +14,7 @@ import io.wharf.table.model.ScanRead;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -94,11 +95,11 @@ class ReservationWaitersTest {
           new Reservation(
               UUID.randomUUID(),
               0,
-              TestCluster.TABLE_ID,
+              List.of(TestCluster.TABLE_ID),
               List.of(ScanRead.ofWholeTable(TestCluster.TABLE)),
               false);
       List<CompletableFuture<Void>> writes = new ArrayList<>();
-      try (var _ = service.reserve(reservation, Duration.ZERO, () -> {})) {
+      try (var _ = service.reserve(reservation, Set.of(), Duration.ZERO, () -> {})) {
         while (writes.size() < writerCount) {
           writes.add(
               CompletableFuture.runAsync(

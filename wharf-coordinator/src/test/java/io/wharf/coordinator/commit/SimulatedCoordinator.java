@@ -100,9 +100,10 @@ final class SimulatedCoordinator {
                 new Reservation(
                     transaction.getId(),
                     transaction.getSnapshotSequence(),
-                    TestCluster.TABLE_ID,
+                    List.of(TestCluster.TABLE_ID),
                     List.of(TestCluster.createRead(key)),
                     false),
+                Set.of(),
                 lockTimeout,
                 () -> {})) {
           lease.setIdle(loop.drawBoolean(0.1));

@@ -33,4 +33,12 @@ public record CommitRequest(
       StatementSummary summary, long snapshotSequence, List<Change> changes) {
     return new CommitRequest(summary, snapshotSequence, List.of(), List.of(), changes, false);
   }
+
+  public List<Long> listChangedTableIds() {
+    return changes.stream()
+        .filter(Change.TableChange.class::isInstance)
+        .map(change -> ((Change.TableChange) change).tableId())
+        .distinct()
+        .toList();
+  }
 }

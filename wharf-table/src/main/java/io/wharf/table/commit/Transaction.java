@@ -33,9 +33,6 @@ public final class Transaction {
   /** A point to which the transaction can return. */
   public record Savepoint(int readCount, int changeCount) {}
 
-  private static final int READ_BYTES = 128;
-  private static final int RANGE_BYTES = 64;
-
   private final Validator validator;
   private final UUID id;
   private final boolean pinsSnapshot;
@@ -176,7 +173,7 @@ public final class Transaction {
    * @throws WharfException if a change to the catalog is invalid; nothing is recorded then
    */
   public void record(List<ScanRead> statementReads, List<Change> statementChanges) {
-    memoryListener.accept(statementReads.stream().mapToLong(Transaction::estimateHeapBytes).sum());
+    memoryListener.accept(statementReads.stream().mapToLong(ScanRead::estimateHeapBytes).sum());
     Snapshot known = overlay != null ? overlay : base;
     if (known != null) {
       FileMetadataLimit.measureAddedFiles(known, statementChanges)
@@ -202,12 +199,6 @@ public final class Transaction {
     }
     reads.addAll(statementReads);
     changes.addAll(effective);
-  }
-
-  private static long estimateHeapBytes(ScanRead read) {
-    long rangeCount =
-        read.domains().values().stream().mapToLong(domain -> domain.ranges().size()).sum();
-    return READ_BYTES + read.predicate().length + RANGE_BYTES * rangeCount;
   }
 
   /**
@@ -265,6 +256,11 @@ public final class Transaction {
     }
     hasDurableWrite = true;
     validatesReads = true;
+  }
+
+  /** Returns whether a statement has begun to change a permanent table. */
+  public boolean hasDurableWrite() {
+    return hasDurableWrite;
   }
 
   /** Notes that the client may have seen a result or an error from the current snapshot. */

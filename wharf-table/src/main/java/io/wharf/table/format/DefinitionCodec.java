@@ -135,7 +135,7 @@ public final class DefinitionCodec {
     return Stored.Reservation.newBuilder()
         .setOwnerId(ValueCodec.encodeUuid(reservation.ownerId()))
         .setStartSequence(reservation.startSequence())
-        .setTargetTableId(reservation.targetTableId())
+        .addAllTargetTableIds(reservation.targetTableIds())
         .addAllReads(convertAll(reservation.reads(), DefinitionCodec::encodeRead))
         .setAdmitsNewRows(reservation.admitsNewRows())
         .build();
@@ -145,7 +145,7 @@ public final class DefinitionCodec {
     return new Reservation(
         ValueCodec.decodeUuid(reservation.getOwnerId()),
         reservation.getStartSequence(),
-        reservation.getTargetTableId(),
+        List.copyOf(reservation.getTargetTableIdsList()),
         convertAll(reservation.getReadsList(), DefinitionCodec::decodeRead),
         reservation.getAdmitsNewRows());
   }

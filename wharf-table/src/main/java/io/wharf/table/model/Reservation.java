@@ -10,20 +10,21 @@ import java.util.UUID;
  *
  * @param ownerId the statement id under which the owner commits, which ends the reservation
  * @param startSequence the lowest sequence in the owner's object names; no watermark passes it
- * @param targetTableId the table that the owner writes
+ * @param targetTableIds the tables that the owner writes
  * @param admitsNewRows whether writers wait only for the rows that they remove. The owner then
  *     reads the added rows later, after it has extended the reservation without this flag.
  */
 public record Reservation(
     UUID ownerId,
     long startSequence,
-    long targetTableId,
+    List<Long> targetTableIds,
     List<ScanRead> reads,
     boolean admitsNewRows) {
   /** Returns whether extending this reservation by {@code added} would protect nothing more. */
   public boolean covers(Reservation added) {
     return !admitsNewRows
         && startSequence <= added.startSequence
+        && targetTableIds.containsAll(added.targetTableIds)
         && added.reads.stream()
             .allMatch(read -> reads.stream().anyMatch(own -> isSameCondition(own, read)));
   }
@@ -37,14 +38,14 @@ public record Reservation(
 
   /**
    * Returns whether the owner of {@code older} probably changes rows that this one reads: both
-   * constrain the same columns of its target table, to overlapping values. A key set that is large
-   * enough to be stored also meets most predicates on other columns.
+   * constrain the same columns of one of its targets, to overlapping values. A key set that is
+   * large enough to be stored also meets most predicates on other columns.
    */
   public boolean shouldQueueBehind(Reservation older) {
     for (ScanRead olderRead : older.reads) {
       for (ScanRead read : reads) {
-        if (olderRead.tableId() == older.targetTableId
-            && read.tableId() == older.targetTableId
+        if (read.tableId() == olderRead.tableId()
+            && older.targetTableIds.contains(read.tableId())
             && (read.domains().keySet().equals(olderRead.domains().keySet())
                 || !read.objectNames().isEmpty())
             && read.mayOverlap(olderRead)) {

@@ -31,6 +31,8 @@ public record ScanRead(
     boolean coveredByDeletes,
     Map<Long, DeletionVector> unchangedPositions,
     @Nullable String uniqueViolation) {
+  private static final int READ_BYTES = 128;
+  private static final int RANGE_BYTES = 64;
 
   /** Returns this read as a uniqueness check, which no removed row can invalidate. */
   public ScanRead withUniqueViolation(@Nullable String message) {
@@ -63,6 +65,15 @@ public record ScanRead(
         coveredByDeletes,
         positions,
         uniqueViolation);
+  }
+
+  public boolean coversWholeTable() {
+    return domains.isEmpty() && predicate.length == 0;
+  }
+
+  public long estimateHeapBytes() {
+    long rangeCount = domains.values().stream().mapToLong(domain -> domain.ranges().size()).sum();
+    return READ_BYTES + predicate.length + RANGE_BYTES * rangeCount;
   }
 
   /** Returns false only if no row can match both this read and {@code other}, of the same table. */

@@ -424,7 +424,7 @@ class ValidationTest {
             new Reservation(
                 request.summary().id(),
                 request.snapshotSequence(),
-                TABLE_ID,
+                List.of(TABLE_ID),
                 request.reads(),
                 false)));
   }

@@ -62,7 +62,7 @@ class SurvivingObjectsTest {
     node.commitOrThrow(
         node.prepareChanges(
             new Change.Reserve(
-                new Reservation(ownerId, startSequence, TABLE_ID + 1, List.of(), false))));
+                new Reservation(ownerId, startSequence, List.of(TABLE_ID + 1), List.of(), false))));
     node.prepareInsert(createRows(101, 101));
 
     assertThat(node.collect(Duration.ZERO, false).watermark().statementSequence())

@@ -145,7 +145,7 @@ final class SimulatedClient {
                   new Reservation(
                       transaction.getId(),
                       firstSequence,
-                      tableId,
+                      List.of(tableId),
                       List.of(filter.toRead(tableId, false, Map.of())),
                       false)));
         }

@@ -965,7 +965,9 @@ class PurgeTest {
     long otherId = snapshot.findTable("public", "other").getDefinition().id();
     try (ReservationLease _ =
         commits.reserve(
-            new Reservation(UUID.randomUUID(), snapshot.getSequence(), otherId, List.of(), false),
+            new Reservation(
+                UUID.randomUUID(), snapshot.getSequence(), List.of(otherId), List.of(), false),
+            Set.of(),
             Duration.ZERO,
             () -> {})) {
       client.execute("ERASE FROM t WHERE customer = " + CUSTOMER, "OPTIMIZE t PURGE", "VACUUM t");

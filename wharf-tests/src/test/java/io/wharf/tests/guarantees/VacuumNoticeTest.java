@@ -10,6 +10,7 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -19,9 +20,11 @@ class VacuumNoticeTest extends InProcessClusterTest {
   void vacuumReportsReservationThatRetainsObjects() throws SQLException {
     assertThat(listVacuumNotices()).hasSize(1);
     long sequence = cluster.getCommits().getFreshSnapshot().getSequence();
-    Reservation reservation = new Reservation(UUID.randomUUID(), sequence, 1, List.of(), false);
+    Reservation reservation =
+        new Reservation(UUID.randomUUID(), sequence, List.of(1L), List.of(), false);
 
-    try (ReservationLease _ = cluster.getCommits().reserve(reservation, Duration.ZERO, () -> {})) {
+    try (ReservationLease _ =
+        cluster.getCommits().reserve(reservation, Set.of(), Duration.ZERO, () -> {})) {
       assertThat(listVacuumNotices().getLast())
           .startsWith("a running transaction retains the objects since version " + sequence);
     }

@@ -92,3 +92,9 @@ SELECT id, row_number() OVER () FROM (SELECT id FROM large ORDER BY id DESC) s L
 SELECT row_number() OVER () AS n FROM large ORDER BY n DESC LIMIT 2; -- rows: 300000 299999
 SELECT row_number() OVER (), count(*) OVER () FROM large ORDER BY 1 LIMIT 2; -- rows: 1|300000 2|300000
 SELECT n FROM (SELECT row_number() OVER () AS n FROM large) s WHERE n > 5 ORDER BY n LIMIT 2; -- rows: 6 7
+-- A LIMIT stops a long series early. Each division would fail at a later value.
+SELECT n FROM generate_series(1, 2000000000) n WHERE n NOT IN (SELECT id FROM large) AND 1 / (n - 77777777) = 0 LIMIT 2 OFFSET 1; -- rows: 300002 300003
+SELECT x, n FROM (SELECT x, generate_series(1, 1000000000) AS n FROM (VALUES (9), (4)) v(x)) s WHERE 1 / (n - 77777777) = 0 LIMIT 2; -- rows: 9|1 9|2
+SELECT x, n FROM (SELECT x, generate_series(1, x) AS n FROM (VALUES (100000), (3), (200000)) v(x)) s LIMIT 6 OFFSET 99999; -- rows: 100000|100000 3|1 3|2 3|3 200000|1 200000|2
+SELECT n FROM generate_series(500000, 1, -1) n ORDER BY n LIMIT 2; -- rows: 1 2
+SELECT x, n FROM (SELECT x, generate_series(1, 200000) AS n FROM (VALUES (2), (NULL), (1)) v(x)) s ORDER BY x NULLS FIRST, n LIMIT 2 OFFSET 199999; -- rows: NULL|200000 1|1

@@ -10,6 +10,7 @@ import io.wharf.exec.join.HashJoin;
 import io.wharf.exec.operator.LimitSink;
 import io.wharf.exec.operator.RowOperators;
 import io.wharf.exec.operator.SeriesOperator;
+import io.wharf.exec.operator.SeriesThreshold;
 import io.wharf.exec.operator.ValuesSource;
 import io.wharf.exec.pipeline.OperatorProfiler;
 import io.wharf.exec.pipeline.Producer;
@@ -46,7 +47,18 @@ final class PlanCompiler {
   /** Null outside the step of a recursion. */
   private final @Nullable RecursionOperator recursion;
 
+  /** Null unless the compiled nodes are the input of a top-N that follows a series' order. */
+  private final @Nullable SeriesThreshold seriesThreshold;
+
   PlanCompiler(TaskRuntime runtime, @Nullable RecursionOperator recursion) {
+    this(runtime, recursion, null);
+  }
+
+  private PlanCompiler(
+      TaskRuntime runtime,
+      @Nullable RecursionOperator recursion,
+      @Nullable SeriesThreshold seriesThreshold) {
+    this.seriesThreshold = seriesThreshold;
     this.recursion = recursion;
     this.runtime = runtime;
     this.evaluationContext = runtime.getContext().getEvaluationContext();
@@ -65,7 +77,8 @@ final class PlanCompiler {
       return compilation.apply(this);
     }
     TaskRuntime measured = new TaskRuntime(runtime, source -> profiler.measureSource(node, source));
-    return profiler.measureOutput(node, compilation.apply(new PlanCompiler(measured, recursion)));
+    return profiler.measureOutput(
+        node, compilation.apply(new PlanCompiler(measured, recursion, seriesThreshold)));
   }
 
   private Producer compileOperator(PlanNode node) {
@@ -77,7 +90,7 @@ final class PlanCompiler {
       case PlanNode.Values values ->
           sinks -> runtime.runInOrder(new ValuesSource(values, evaluationContext), sinks);
       case PlanNode.Series series ->
-          new SeriesOperator(runtime, series, compile(series.input()), Set.of());
+          new SeriesOperator(runtime, series, compile(series.input()), Set.of(), seriesThreshold);
       case PlanNode.Project project ->
           compileRowOperator(
               project, compileExpansion(project.input(), IndexedLists.findColumns(project)));
@@ -154,7 +167,11 @@ final class PlanCompiler {
         compiler ->
             node instanceof PlanNode.Series series
                 ? new SeriesOperator(
-                    compiler.runtime, series, compiler.compile(input), indexedColumns)
+                    compiler.runtime,
+                    series,
+                    compiler.compile(input),
+                    indexedColumns,
+                    seriesThreshold)
                 : compiler.compileRowOperator(
                     node, compiler.compileExpansion(input, indexedColumns), indexedColumns));
   }
@@ -189,7 +206,13 @@ final class PlanCompiler {
   }
 
   private Producer compileSort(PlanNode.Sort sort, long rowOffset, long rowLimit) {
-    Producer input = compileInput(sort.input(), ThresholdPushdown.findSelector(sort, rowLimit));
+    SeriesThreshold threshold =
+        recursion == null ? SeriesThreshold.tryCreate(sort, rowLimit) : null;
+    Producer input =
+        threshold != null
+            ? threshold.observeRows(
+                new PlanCompiler(runtime, null, threshold).compile(sort.input()))
+            : compileInput(sort.input(), ThresholdPushdown.findSelector(sort, rowLimit));
     List<Variable> columns = sort.outputs();
     return new ExternalSorter(
             runtime, Expressions.getTypes(columns), SortColumn.resolve(sort.keys(), columns))

@@ -25,6 +25,7 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Executes a Series node. Short series are expanded as their rows arrive. A long one is deferred
@@ -38,6 +39,7 @@ public final class SeriesOperator implements Producer {
   private final TaskRuntime runtime;
   private final PlanNode.Series node;
   private final Producer input;
+  private final @Nullable SeriesThreshold threshold;
   private final int[] argumentColumns;
   private final int[] copiedColumns;
   private final BlockingQueue<Segment> deferred = new ArrayBlockingQueue<>(MAX_DEFERRED_COUNT);
@@ -47,10 +49,16 @@ public final class SeriesOperator implements Producer {
 
   /**
    * Consumers do not copy {@code indexedColumns}, so their repeated values do not shorten the
-   * batches.
+   * batches. {@code threshold} is null unless a top-N consumes a series in its order.
    */
   public SeriesOperator(
-      TaskRuntime runtime, PlanNode.Series node, Producer input, Set<Variable> indexedColumns) {
+      TaskRuntime runtime,
+      PlanNode.Series node,
+      Producer input,
+      Set<Variable> indexedColumns,
+      @Nullable SeriesThreshold threshold) {
+    this.threshold =
+        threshold != null && threshold.getSeries().value().equals(node.value()) ? threshold : null;
     copiedColumns =
         Batches.findIndexes(
             node.outputs().stream().filter(column -> !indexedColumns.contains(column)).toList(),
@@ -84,7 +92,7 @@ public final class SeriesOperator implements Producer {
           return (morsel, sink) -> {
             long start = segment.start() + morsel * morselLength;
             long end = start + Math.min(morselLength, segment.end() - start);
-            while (start < end) {
+            while (start < end && isNeeded(segment.row(), 0, segment.progression(), start, end)) {
               int count = (int) Math.min(Batch.MAX_ROWS, end - start);
               ColumnVector values = segment.progression().read(start, count, buffer);
               if (!sink.accept(Batches.appendColumns(Batches.slice(repeated, 0, count), values))) {
@@ -97,6 +105,10 @@ public final class SeriesOperator implements Producer {
         };
     BatchSource source = new MorselSource((int) Math.ceilDiv(length, morselLength), readers);
     return sinks -> node.ordered() ? runtime.runInOrder(source, sinks) : runtime.run(source, sinks);
+  }
+
+  private boolean isNeeded(Batch inputs, int row, Progression progression, long start, long end) {
+    return threshold == null || !threshold.excludes(inputs, row, progression, start, end);
   }
 
   /** Returns the first index of a task's share of {@code count} values. */
@@ -193,7 +205,7 @@ public final class SeriesOperator implements Producer {
                   Batches.copy(Batches.slice(batch, row, row + 1)), progression, start, end))) {
         return true;
       }
-      while (start < end) {
+      while (start < end && isNeeded(batch, row, progression, start, end)) {
         int offset = values.getRowCount();
         int count = (int) Math.min(Batch.MAX_ROWS - offset, end - start);
         buffer = Buffers.reserve(buffer, count);

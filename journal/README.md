@@ -49,6 +49,7 @@ The reviews and independent tests that the entries mention were run by models.
 - [vacuum-on-a-full-store](vacuum-on-a-full-store.md): freeing space when the store accepts no write.
 - [backup](backup.md): backup, restore and verification.
 - [table-lineage](table-lineage.md): following a table's rows for a restore.
+- [column-lineage](column-lineage.md): finding the columns that filled an erase key.
 - [revert](revert.md): undoing one commit.
 
 ## Erasure

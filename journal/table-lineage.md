@@ -30,4 +30,4 @@ The lineage cannot tell a staging table from one whose rows moved, so the restor
 - A checkpoint holds about 32,768 events at most, besides the copies between live tables. Beyond that the older half goes, and older backups are treated like those of log format 4.
 - Once a table has had a load, all its later writes count as loads, so that they need no declaration.
 - Names make the result a superset. A dropped table is refused if its name ever filled a table with later erasures, since a backup may interrupt a rebuild.
-- Rows that a client carries into a table with a name of the backup are [recognized only by their column names](bugs/restore-misses-unrecorded-successor.md). The copies of log formats 1 to 4 are not traced, if the backup is newer than the upgrade.
+- Rows that a client carries into a table with a name of the backup are [found by testing every column](column-lineage.md). The copies of log formats 1 to 4 are not traced, if the backup is newer than the upgrade.

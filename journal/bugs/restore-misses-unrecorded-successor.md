@@ -1,4 +1,4 @@
-# A restore revived a customer whose table had an unrecorded successor (partly open)
+# A restore revived a customer whose table had an unrecorded successor
 
 **Found by** a review of the fixes for [reloaded tables](restore-misses-reloaded-table.md) and [moved key columns](restore-uses-former-key-column.md).
 
@@ -18,7 +18,6 @@ Matching only the key's name in a table of the backup: `customers.id` would matc
 **Cost.** One small change in each write to a table that has never had a load, and one update of the lineage for each other write. Not measured.
 A member whose key column was renamed, and which was then dropped without a successor, is now refused after a later erasure.
 
-**Left.** A client's reload into a table of the backup with other column names leaves the same log as a drop beside an unrelated INSERT, so only refusing both would cover it.
-The lineage has no columns, so a copy that puts another column's values under the key's name passes the check by name. Recording the source column of each copied key is left to try.
+Both checks matched columns by name, which [a later fix](restore-misses-renamed-key.md) replaced.
 
-**Test.** `RestoreLineageTest` and `restore_misses_unrecorded_successor.py`. `restore_matches_columns_by_name.py` is expected to fail.
+**Test.** `RestoreLineageTest` and `restore_misses_unrecorded_successor.py`.

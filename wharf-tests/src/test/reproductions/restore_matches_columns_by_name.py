@@ -1,4 +1,4 @@
-"""`restore --erasures-from` revives a customer whose key reached a table of the backup under another column's name.
+"""`restore --erasures-from` must not revive a customer whose key reached a table of the backup under another column's name.
 
 reloaded: a client carries the rows. copied: a statement does, into a key column that has the name of another column.
 Control: the key keeps its name.

@@ -1,4 +1,4 @@
-"""`restore --erasures-from` refuses a rebuilt table without customers, whose `id` column is unrelated to the erase key `id`.
+"""`restore --erasures-from` must not refuse a rebuilt table without customers, whose `id` column is unrelated to the erase key `id`.
 
 One UPDATE of `customers` reads `promotions`, a rebuild removes promotion 42, and customer 42 is erased.
 Control: the column of `promotions` has the name `promotion_id`.

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds the purges that had passed when a copy of their table was dropped. {@code CREATE TABLE ...
  * LIKE} records such a copy: both tables have one secret, and the tombstones of that moment. The
- * {@link TableLineage} records the others.
+ * {@link TableLineage} records the others: the tables in which any column has got values of the
+ * erased one.
  */
 final class DroppedCopies {
   private DroppedCopies() {}
@@ -46,11 +48,16 @@ final class DroppedCopies {
             .mapToLong(FileVersion::dataSequence)
             .filter(sequence -> sequence != FileVersion.UNASSIGNED)
             .reduce(Long.MAX_VALUE, Math::min);
+    Set<Name> sourceNames =
+        new ColumnSources(editor.lineage, 0)
+                .findSources(copyName, copy.definition.fields().stream().map(Field::name).toList())
+                .stream()
+                .map(ColumnSources.Source::table)
+                .collect(Collectors.toSet());
+    // A compaction gives the files a new sequence.
+    long firstSequence = Math.min(firstFileSequence, editor.lineage.findFillSequence(copyName));
     LongStream.Builder sequences = LongStream.builder();
-    for (Name sourceName : editor.lineage.findSourceNames(copyName)) {
-      // A compaction gives the files a new sequence.
-      long firstSequence =
-          Math.min(firstFileSequence, editor.lineage.findCopySequence(sourceName, copyName));
+    for (Name sourceName : sourceNames) {
       Set<Name> laterNames = editor.lineage.findTargetNames(sourceName, Kind.RENAME);
       List<TableDefinition> holders = listKeyedTables(laterNames, editor);
       editor.erasures.forEach(
@@ -62,17 +69,13 @@ final class DroppedCopies {
                     .filter(holder -> isDropped || holder.id() == tableId)
                     .findFirst()
                     .orElse(null);
-            if (source == null ? !isDropped : !hasKeyColumn(copy.definition, source)) {
+            if (source == null && !isDropped) {
               return;
             }
             batches.stream()
                 .filter(batch -> !batch.isInLiveFiles() && firstSequence <= batch.lastSequence())
                 .filter(batch -> precedesDeadline(batch, tableId, source, editor))
-                .filter(
-                    batch ->
-                        !isDropped
-                            || laterNames.stream()
-                                .anyMatch(name -> name.name().equals(batch.tableName())))
+                .filter(batch -> !isDropped || wasDroppedUnder(laterNames, tableId, batch, editor))
                 .findFirst()
                 .ifPresent(batch -> sequences.add(batch.purgeSequence()));
           });
@@ -91,9 +94,14 @@ final class DroppedCopies {
         .toList();
   }
 
-  private static boolean hasKeyColumn(TableDefinition copy, TableDefinition source) {
-    Field key = TableKeys.findEraseKey(source);
-    return key != null && copy.findField(key.name()) != null;
+  /** A batch has only its table's name. The schema is in the drop's entry, or in its events. */
+  private static boolean wasDroppedUnder(
+      Set<Name> names, long tableId, ErasureBatch batch, SnapshotEditor editor) {
+    DroppedTables.Entry dropped = editor.droppedTables.findEntry(tableId);
+    return dropped != null
+        ? names.contains(new Name(dropped.schemaName(), dropped.name()))
+        : names.stream().anyMatch(name -> name.name().equals(batch.tableName()))
+            && editor.lineage.mayHaveDroppedErasures(names, batch.originSequence());
   }
 
   /** {@code source} is null if the table {@code tableId} was dropped without a rebuild. */

@@ -5,13 +5,18 @@ import io.wharf.schema.Field;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableKeys;
 import io.wharf.schema.TableKind;
+import io.wharf.table.ColumnLineage.Edge;
 import io.wharf.table.ErasureActivity.LastEvents;
 import io.wharf.table.TableLineage.Event;
 import io.wharf.table.TableLineage.Kind;
 import io.wharf.table.model.Change;
+import io.wharf.table.model.ColumnCopy;
 import io.wharf.table.model.ErasureGuard.Name;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -32,19 +37,8 @@ final class LineageRecorder {
 
   /** Must be called before the editor applies {@code change}. */
   void recordChange(Change change) {
-    if (change
-        instanceof Change.CopyRows(long tableId, List<Long> sourceIds, boolean isExhaustive)) {
-      filledTableIds.add(tableId);
-      Name target = findName(tableId);
-      if (isExhaustive && !loadedNames.isEmpty() && loadedNames.getLast().equals(target)) {
-        loadedNames.removeLast();
-      }
-      for (long sourceId : sourceIds) {
-        Name source = findName(sourceId);
-        if (source != null && target != null) {
-          addEvent(Event.ofCopy(source, target), editor.sequence);
-        }
-      }
+    if (change instanceof Change.CopyRows copy) {
+      recordCopy(copy);
     } else if (change instanceof Change.WriteRows write) {
       TableDefinition table = findUserTable(write.tableId());
       if (table != null && !write.addedFiles().isEmpty()) {
@@ -52,6 +46,9 @@ final class LineageRecorder {
       }
     } else if (change instanceof Change.AlterTable(TableDefinition altered)) {
       TableDefinition table = findUserTable(altered.id());
+      if (table != null) {
+        recordColumnRenames(table, altered);
+      }
       if (table != null && !Name.of(table).equals(Name.of(altered))) {
         Name name = TableLineage.getName(table);
         lostNames.add(name);
@@ -83,11 +80,63 @@ final class LineageRecorder {
     }
     int eventCount = editor.lineage.sequencesByEvent().size();
     if (eventCount > Math.max(TableLineage.MAX_EVENT_COUNT, initial.sequencesByEvent().size())) {
-      editor.lineage =
-          editor.lineage.removeOldestEvents(
-              editor.tables.values().stream()
-                  .map(table -> TableLineage.getName(table.definition))
-                  .collect(Collectors.toSet()));
+      editor.lineage = editor.lineage.removeOldestEvents(collectLiveNames());
+    }
+    if (editor.lineage.startSequence() != initial.startSequence()
+        || editor.lineage.columns().copyCount() > ColumnLineage.MAX_COPY_COUNT) {
+      editor.lineage = editor.lineage.removeOldestColumns(collectLiveNames(), editor.sequence);
+    }
+  }
+
+  private Set<Name> collectLiveNames() {
+    return editor.tables.values().stream()
+        .map(table -> TableLineage.getName(table.definition))
+        .collect(Collectors.toSet());
+  }
+
+  private void recordCopy(Change.CopyRows copy) {
+    Name target = findName(copy.tableId());
+    if (copy.isExhaustive() && !loadedNames.isEmpty() && loadedNames.getLast().equals(target)) {
+      loadedNames.removeLast();
+    }
+    filledTableIds.add(copy.tableId());
+    if (target == null) {
+      return;
+    }
+    for (long sourceId : copy.sourceIds()) {
+      Name source = findName(sourceId);
+      if (source != null) {
+        if (sourceId != copy.tableId()) {
+          addEvent(Event.ofCopy(source, target), editor.sequence);
+        }
+        Edge edge = new Edge(source, target);
+        List<ColumnCopy> copies = copy.columnsBySourceId().get(sourceId);
+        updateColumns(
+            columns ->
+                copies == null
+                    ? columns.removeEdge(edge, editor.sequence)
+                    : columns.addCopies(edge, copies, editor.sequence));
+      }
+    }
+  }
+
+  private void recordColumnRenames(TableDefinition table, TableDefinition altered) {
+    Map<Integer, String> oldNames =
+        table.fields().stream().collect(Collectors.toMap(Field::id, Field::name));
+    for (Field field : altered.fields()) {
+      String oldName = oldNames.getOrDefault(field.id(), field.name());
+      if (!oldName.equals(field.name())) {
+        updateColumns(
+            columns ->
+                columns.renameColumn(
+                    TableLineage.getName(table), oldName, field.name(), editor.sequence));
+      }
+    }
+  }
+
+  private void updateColumns(UnaryOperator<ColumnLineage> update) {
+    if (editor.lineage.startSequence() != TableLineage.NOT_STARTED) {
+      editor.lineage = editor.lineage.withColumns(update.apply(editor.lineage.columns()));
     }
   }
 

@@ -1,6 +1,7 @@
 package io.wharf.table;
 
 import io.wharf.schema.TableDefinition;
+import io.wharf.table.model.ColumnCopy;
 import io.wharf.table.model.ErasureGuard.Name;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -11,7 +12,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.pcollections.TreePMap;
 
 /**
@@ -22,7 +23,8 @@ import org.pcollections.TreePMap;
  *
  * @param sequencesByEvent the last sequence of each event, or for a copy that of any occurrence
  */
-public record TableLineage(long startSequence, TreePMap<Event, Long> sequencesByEvent) {
+public record TableLineage(
+    long startSequence, TreePMap<Event, Long> sequencesByEvent, ColumnLineage columns) {
   static final int MAX_EVENT_COUNT = 32_768;
 
   /** The first log format whose writers log the copies. */
@@ -80,7 +82,7 @@ public record TableLineage(long startSequence, TreePMap<Event, Long> sequencesBy
   }
 
   static TableLineage createEmpty(long startSequence) {
-    return new TableLineage(startSequence, TreePMap.empty());
+    return new TableLineage(startSequence, TreePMap.empty(), ColumnLineage.EMPTY);
   }
 
   /** Returns the name under which the events of {@code table} are recorded. */
@@ -96,19 +98,32 @@ public record TableLineage(long startSequence, TreePMap<Event, Long> sequencesBy
   }
 
   /** A copy to an earlier table with the name of {@code target} does not count. */
-  public boolean hasCopy(TableDefinition source, TableDefinition target) {
-    return findCopySequence(getName(source), getName(target)) != Long.MAX_VALUE;
+  public boolean hasCopy(TableDefinition source, TableDefinition target, Set<ColumnCopy> copies) {
+    Name sourceName = getName(source);
+    Name targetName = getName(target);
+    Map<ColumnCopy, Long> known =
+        columns.copiesByEdge().get(new ColumnLineage.Edge(sourceName, targetName));
+    return sequencesByEvent.getOrDefault(Event.ofCopy(sourceName, targetName), 0L)
+            > getRemovalSequence(targetName)
+        && known != null
+        && known.keySet().containsAll(copies);
   }
 
   /**
-   * Returns the sequence of a direct copy to the table that now has the name {@code target}, or
-   * {@link Long#MAX_VALUE} if none is recorded.
+   * Returns the first recorded sequence of a copy or a rename to {@code target} since that name was
+   * last unused, or {@link Long#MAX_VALUE} if there is none.
    */
-  long findCopySequence(Name source, Name target) {
-    long sequence = sequencesByEvent.getOrDefault(Event.ofCopy(source, target), Long.MAX_VALUE);
-    return sequence > sequencesByEvent.getOrDefault(Event.of(target, Kind.REMOVAL), 0L)
-        ? sequence
-        : Long.MAX_VALUE;
+  long findFillSequence(Name target) {
+    long removalSequence = getRemovalSequence(target);
+    return sequencesByEvent.entrySet().stream()
+        .filter(entry -> entry.getKey().kind == Kind.COPY || entry.getKey().kind == Kind.RENAME)
+        .filter(entry -> entry.getKey().target.equals(target) && entry.getValue() > removalSequence)
+        .mapToLong(Map.Entry::getValue)
+        .reduce(Long.MAX_VALUE, Math::min);
+  }
+
+  private long getRemovalSequence(Name name) {
+    return sequencesByEvent.getOrDefault(Event.of(name, Kind.REMOVAL), 0L);
   }
 
   /** Returns {@code source}, and the names to which events of {@code kinds} lead from it. */
@@ -116,44 +131,55 @@ public record TableLineage(long startSequence, TreePMap<Event, Long> sequencesBy
     Set<Name> visited = new HashSet<>(Set.of(source));
     Queue<Name> pending = new ArrayDeque<>(visited);
     while (!pending.isEmpty()) {
-      Name name = pending.remove();
-      Event first = new Event(name, Kind.RENAME, new Name("", ""), 0, "");
-      for (Event event : sequencesByEvent.tailMap(first).keySet()) {
-        if (!event.name.equals(name)) {
-          break;
-        }
-        if (Arrays.asList(kinds).contains(event.kind) && visited.add(event.target)) {
-          pending.add(event.target);
-        }
-      }
-    }
-    return visited;
-  }
-
-  /** Returns {@code end}, and the names from which renames and copies lead to it. */
-  Set<Name> findSourceNames(Name end) {
-    Map<Name, List<Event>> eventsByTarget =
-        sequencesByEvent.keySet().stream()
-            .filter(event -> event.kind == Kind.RENAME || event.kind == Kind.COPY)
-            .collect(Collectors.groupingBy(Event::target));
-    Set<Name> visited = new HashSet<>(Set.of(end));
-    Queue<Name> pending = new ArrayDeque<>(visited);
-    while (!pending.isEmpty()) {
-      eventsByTarget.getOrDefault(pending.remove(), List.of()).stream()
-          .map(Event::name)
+      streamEvents(pending.remove())
+          .map(Map.Entry::getKey)
+          .filter(event -> Arrays.asList(kinds).contains(event.kind))
+          .map(Event::target)
           .filter(visited::add)
           .forEach(pending::add);
     }
     return visited;
   }
 
+  /** Returns whether a table with erasures from {@code sequence} on was dropped under a name. */
+  boolean mayHaveDroppedErasures(Set<Name> names, long sequence) {
+    return startSequence >= sequence
+        || names.stream()
+            .flatMap(this::streamEvents)
+            .anyMatch(
+                entry ->
+                    (entry.getKey().kind == Kind.ERASURE || entry.getKey().kind == Kind.MEMBERSHIP)
+                        && entry.getValue() >= sequence);
+  }
+
+  private Stream<Map.Entry<Event, Long>> streamEvents(Name name) {
+    Event first = new Event(name, Kind.RENAME, new Name("", ""), 0, "");
+    return sequencesByEvent.tailMap(first).entrySet().stream()
+        .takeWhile(entry -> entry.getKey().name.equals(name));
+  }
+
   public boolean hasLoad(TableDefinition table) {
     return sequencesByEvent.containsKey(Event.of(getName(table), Kind.LOAD));
   }
 
+  TableLineage withColumns(ColumnLineage next) {
+    return new TableLineage(startSequence, sequencesByEvent, next);
+  }
+
+  /** Removes the columns of unused names, and the older half of all if they exceed their limit. */
+  TableLineage removeOldestColumns(Set<Name> liveNames, long sequence) {
+    return withColumns(
+        columns.removeOldestEdges(
+            startSequence,
+            columns.copyCount() > ColumnLineage.MAX_COPY_COUNT
+                ? ColumnLineage.MAX_COPY_COUNT / 2
+                : ColumnLineage.MAX_COPY_COUNT,
+            name -> liveNames.contains(name) ? sequence : getRemovalSequence(name)));
+  }
+
   TableLineage addEvent(Event event, long sequence) {
     return sequence > sequencesByEvent.getOrDefault(event, 0L)
-        ? new TableLineage(startSequence, sequencesByEvent.plus(event, sequence))
+        ? new TableLineage(startSequence, sequencesByEvent.plus(event, sequence), columns)
         : this;
   }
 
@@ -172,10 +198,7 @@ public record TableLineage(long startSequence, TreePMap<Event, Long> sequencesBy
       return this;
     }
     long cutoff = Math.max(startSequence, sequences.get(sequences.size() / 2));
-    Predicate<Name> isUsed =
-        name ->
-            liveNames.contains(name)
-                || sequencesByEvent.getOrDefault(Event.of(name, Kind.REMOVAL), 0L) > cutoff;
+    Predicate<Name> isUsed = name -> liveNames.contains(name) || getRemovalSequence(name) > cutoff;
     List<Event> removed =
         sequencesByEvent.entrySet().stream()
             .filter(
@@ -185,6 +208,6 @@ public record TableLineage(long startSequence, TreePMap<Event, Long> sequencesBy
                         : entry.getValue() <= cutoff)
             .map(Map.Entry::getKey)
             .toList();
-    return new TableLineage(cutoff, sequencesByEvent.minusAll(removed));
+    return new TableLineage(cutoff, sequencesByEvent.minusAll(removed), columns);
   }
 }

@@ -1,9 +1,13 @@
 package io.wharf.table;
 
 import io.wharf.table.TableLineage.Event;
+import io.wharf.table.format.CopyRowsCodec;
 import io.wharf.table.format.Stored;
 import io.wharf.table.model.ErasureGuard.Name;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.pcollections.TreePMap;
 
 /** The form of {@link TableLineage} in a checkpoint. */
 final class TableLineageCodec {
@@ -13,7 +17,25 @@ final class TableLineageCodec {
     Stored.Checkpoint.Lineage.Builder stored =
         Stored.Checkpoint.Lineage.newBuilder()
             .setStartSequence(lineage.startSequence())
-            .setHasAllLoads(true);
+            .setHasAllLoads(true)
+            .setUntracedSequence(lineage.columns().untracedSequence());
+    lineage
+        .columns()
+        .copiesByEdge()
+        .forEach(
+            (edge, sequences) -> {
+              Stored.Checkpoint.Lineage.Edge.Builder storedEdge =
+                  stored
+                      .addEdgesBuilder()
+                      .setSchemaName(edge.source().schemaName())
+                      .setName(edge.source().name())
+                      .setTargetSchemaName(edge.target().schemaName())
+                      .setTargetName(edge.target().name());
+              new TreeMap<>(sequences)
+                  .forEach(
+                      (copy, sequence) ->
+                          storedEdge.addCopies(CopyRowsCodec.encodeColumn(copy, sequence)));
+            });
     lineage
         .sequencesByEvent()
         .forEach(
@@ -35,7 +57,9 @@ final class TableLineageCodec {
     if (!checkpoint.hasLineage()) {
       return TableLineage.createEmpty(TableLineage.NOT_STARTED);
     }
-    TableLineage lineage = TableLineage.createEmpty(checkpoint.getLineage().getStartSequence());
+    TableLineage lineage =
+        TableLineage.createEmpty(checkpoint.getLineage().getStartSequence())
+            .withColumns(decodeColumns(checkpoint));
     for (Stored.Checkpoint.Lineage.Event stored : checkpoint.getLineage().getEventsList()) {
       Event event =
           new Event(
@@ -49,6 +73,29 @@ final class TableLineageCodec {
     return checkpoint.getLineage().getHasAllLoads()
         ? lineage
         : addUnknownLoads(lineage, checkpoint);
+  }
+
+  private static ColumnLineage decodeColumns(Stored.Checkpoint checkpoint) {
+    Stored.Checkpoint.Lineage lineage = checkpoint.getLineage();
+    ColumnLineage columns =
+        new ColumnLineage(
+            lineage.hasUntracedSequence()
+                ? lineage.getUntracedSequence()
+                : checkpoint.getSequence(),
+            TreePMap.empty(),
+            0);
+    for (Stored.Checkpoint.Lineage.Edge stored : lineage.getEdgesList()) {
+      columns =
+          columns.putEdge(
+              new ColumnLineage.Edge(
+                  new Name(stored.getSchemaName(), stored.getName()),
+                  new Name(stored.getTargetSchemaName(), stored.getTargetName())),
+              stored.getCopiesList().stream()
+                  .collect(
+                      Collectors.toMap(
+                          CopyRowsCodec::decodeColumn, Stored.ColumnCopy::getSequence)));
+    }
+    return columns;
   }
 
   /** Any table that the checkpoint names may have had a load just before it. */

@@ -18,6 +18,7 @@ import io.wharf.table.format.ChangeCodec;
 import io.wharf.table.format.DefinitionCodec;
 import io.wharf.table.format.Stored;
 import io.wharf.table.model.Change;
+import io.wharf.table.model.ColumnCopy;
 import io.wharf.table.model.Coordinators;
 import io.wharf.table.model.ErasureBatch;
 import io.wharf.table.model.ErasureGuard;
@@ -185,7 +186,13 @@ class ChangeEncodingTest {
             7, new ErasureGuard(true, List.of(new ErasureGuard.Name("s", "t")))),
         "92031209070000000000000010011a017492030173");
     assertEncoding(
-        new Change.CopyRows(7, List.of(8L), false), "e20d1309070000000000000012080800000000000000");
+        new Change.CopyRows(7, List.of(8L), false, Map.of()),
+        "e20d1309070000000000000012080800000000000000");
+    assertEncoding(
+        new Change.CopyRows(
+            7, List.of(8L), false, Map.of(8L, List.of(new ColumnCopy("a", "b", true)))),
+        "e20d28090700000000000000120808000000000000002213090800000000000000"
+            + "12080a01611201621801");
     assertEncoding(new Change.ReassignEraseKey(7), "e9010700000000000000");
     assertEncoding(
         new Change.ReplaceView(

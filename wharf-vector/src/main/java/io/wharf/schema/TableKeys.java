@@ -3,6 +3,7 @@ package io.wharf.schema;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.type.Type;
+import io.wharf.type.TypeKind;
 import io.wharf.type.Value;
 import java.util.Arrays;
 import java.util.List;
@@ -61,6 +62,11 @@ public final class TableKeys {
         : Arrays.stream(fieldIds.split(","))
             .map(id -> table.getField(Integer.parseInt(id)))
             .toList();
+  }
+
+  /** Returns whether a column of {@code type} can be an erase key. */
+  public static boolean isKeyType(Type type) {
+    return type.isInteger() || type.isString() || type.kind() == TypeKind.UUID;
   }
 
   /** Returns null if {@code table} has no erase key. */

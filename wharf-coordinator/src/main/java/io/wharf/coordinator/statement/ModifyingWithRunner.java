@@ -6,11 +6,15 @@ import io.wharf.exec.morsel.MorselSource;
 import io.wharf.exec.pipeline.Batches;
 import io.wharf.schema.TableDefinition;
 import io.wharf.sql.binder.BoundStatement;
+import io.wharf.sql.plan.LogicalStatement.Modification;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchSource;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Runs the parts of a statement whose WITH clause changes rows. The coordinator buffers the rows of
@@ -29,7 +33,7 @@ final class ModifyingWithRunner {
       List<Batch> batches = List.of();
       String commandTag = "";
       WriteResult write = null;
-      List<Long> modifiedIds = new ArrayList<>();
+      Map<String, Modification> partsBySourceName = new LinkedHashMap<>();
       for (int index = 0; index < statement.parts().size(); index++) {
         batches = new ArrayList<>();
         Consumer<Batch> sink = createSink(batches, memory);
@@ -45,15 +49,17 @@ final class ModifyingWithRunner {
           write = results.getWrite();
         }
         // A part reads the rows of the earlier ones without a scan.
-        TableDefinition table =
-            ((BoundStatement.Modify) statement.parts().get(index)).modification().table();
-        if (write != null && write.rowCount() > 0) {
+        Modification part = ((BoundStatement.Modify) statement.parts().get(index)).modification();
+        if (write != null && write.rowCount() > 0 && index > 0) {
+          Stream<Long> modifiedIds =
+              partsBySourceName.values().stream().map(earlier -> earlier.table().id());
           scope
               .transactions()
               .recordChanges(
-                  List.of(), RowSources.planCopy(scope, table, modifiedIds.stream(), false));
+                  List.of(),
+                  RowSources.planCopy(scope, part, partsBySourceName, modifiedIds, false));
         }
-        modifiedIds.add(table.id());
+        partsBySourceName.put(BoundStatement.ModifyingWith.getSourceName(index), part);
         scope
             .catalog()
             .getLookups()

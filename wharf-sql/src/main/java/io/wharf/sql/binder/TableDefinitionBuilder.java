@@ -372,9 +372,7 @@ final class TableDefinitionBuilder {
           "table option \"erase_key\" must name exactly one column");
     }
     Field field = build().getField(fieldIds.getFirst());
-    if (!field.type().isInteger()
-        && !field.type().isString()
-        && field.type().kind() != TypeKind.UUID) {
+    if (!TableKeys.isKeyType(field.type())) {
       throw WharfException.format(
           SqlState.DATATYPE_MISMATCH,
           "erase_key column \"%s\" is of type %s, not an integer, a string or a uuid",

@@ -96,6 +96,14 @@ public enum AggregateFunction {
     };
   }
 
+  /** Returns whether the result is one of the values of the first argument. */
+  public boolean selectsValue() {
+    return switch (this) {
+      case MIN, MAX, ANY_VALUE, MODE, PERCENTILE_DISC, MIN_BY, MAX_BY, FIRST_ELEMENT -> true;
+      default -> false;
+    };
+  }
+
   /** Returns whether the result depends on the ORDER BY inside the call. */
   public boolean isOrderSensitive() {
     return this == STRING_AGG || this == FIRST_ELEMENT || isOrderedSet();

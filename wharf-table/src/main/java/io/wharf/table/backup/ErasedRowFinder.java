@@ -27,9 +27,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Finds the rows of erased keys in data files. Only tombstones exist, so it hashes every key. */
@@ -119,26 +122,38 @@ final class ErasedRowFinder {
     return positionDeletes;
   }
 
-  /** Returns the erased keys that live rows of {@code table} have, in a mutable set. */
-  Set<Value> findKeys(ObjectStore store, TableState table) {
-    Set<Value> keys = ConcurrentHashMap.newKeySet();
+  /**
+   * Passes the non-null values that live rows of {@code table} have in {@code column} to visitors.
+   *
+   * @param omittedRows finds the rows to skip, if any
+   * @param visitorFactory creates the visitor of one thread
+   */
+  static void visitValues(
+      ObjectStore store,
+      TableState table,
+      Field column,
+      @Nullable ErasedRowFinder omittedRows,
+      Supplier<Consumer<Value>> visitorFactory) {
     StoreContent.createEnvironment(store)
         .runInParallel(
             table.getFiles(),
             version -> {
-              Predicate<Value> isErased = createKeyPredicate();
-              RoaringBitmap deleted = PuffinFiles.read(store, version.deleted());
+              RoaringBitmap skipped =
+                  omittedRows == null
+                      ? new RoaringBitmap()
+                      : omittedRows.findPositions(store, version);
+              skipped.or(PuffinFiles.read(store, version.deleted()));
+              Consumer<Value> visitor = visitorFactory.get();
               readColumn(
                   store,
                   version.file(),
-                  keyField,
-                  (key, position) -> {
-                    if (!deleted.contains(position) && isErased.test(key)) {
-                      keys.add(key);
+                  column,
+                  (value, position) -> {
+                    if (!value.isNull() && !skipped.contains(position)) {
+                      visitor.accept(value);
                     }
                   });
             });
-    return keys;
   }
 
   private RoaringBitmap findPositions(ObjectStore store, FileVersion version) {

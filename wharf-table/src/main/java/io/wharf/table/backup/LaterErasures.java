@@ -17,10 +17,12 @@ import io.wharf.storage.ObjectNames;
 import io.wharf.storage.ObjectStore;
 import io.wharf.storage.file.DataFile;
 import io.wharf.storage.file.DeletionVector;
+import io.wharf.table.ColumnSources;
 import io.wharf.table.DomainIndex;
 import io.wharf.table.Snapshot;
 import io.wharf.table.SnapshotEditor;
 import io.wharf.table.TableState;
+import io.wharf.table.backup.KeyColumns.KeyColumn;
 import io.wharf.table.backup.TableSuccessors.ErasedTarget;
 import io.wharf.table.format.Envelope;
 import io.wharf.table.log.CommitLog;
@@ -31,7 +33,6 @@ import io.wharf.table.log.TailMarker;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.SequenceRanges;
 import io.wharf.table.model.StatementSummary;
-import io.wharf.type.Type;
 import io.wharf.type.Value;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -45,6 +46,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +65,7 @@ final class LaterErasures {
   private final Snapshot saved;
   private final Snapshot newer;
   private final LineageGraph lineage;
+  private final KeyColumns keyColumns;
 
   /** False if the first release, which marks no key assignments, may have continued the log. */
   private final boolean declaresReassignments;
@@ -74,6 +77,7 @@ final class LaterErasures {
   private final Map<String, String> sourceNames = new HashMap<>();
   private final List<Change> changes = new ArrayList<>();
   private final Map<Long, RestoredSet> setsById = new TreeMap<>();
+  private final Map<TombstoneSet, RestoredSet> loadedSets = new HashMap<>();
   private final Set<Long> addedDomainIds = new HashSet<>();
   private final Set<String> unprovenCauses = new TreeSet<>();
 
@@ -96,6 +100,7 @@ final class LaterErasures {
         };
     newer = sourceLog == null ? StoreContent.readBackupSnapshot(source) : sourceLog.getLatest();
     lineage = new LineageGraph(saved, newer);
+    keyColumns = new KeyColumns(new ColumnSources(newer.getLineage(), saved.getSequence()));
     String divergence = ErasureSources.findDivergence(saved, newer, sourceLog);
     if (divergence != null) {
       unprovenCauses.add("every table may lack erasures, because " + divergence);
@@ -230,7 +235,8 @@ final class LaterErasures {
   }
 
   private void addChanges(TableState table) {
-    TableSuccessors successors = new TableSuccessors(table.getDefinition(), saved, newer, lineage);
+    TableSuccessors successors =
+        new TableSuccessors(table.getDefinition(), saved, newer, lineage, keyColumns);
     TableDefinition definition = adoptEraseKey(table.getDefinition());
     long tableId = definition.id();
     boolean isMember = EraseDomains.isMember(definition);
@@ -247,33 +253,34 @@ final class LaterErasures {
       addTombstones(definition, sets, present.getDefinition());
     }
     Field key = TableKeys.findEraseKey(definition);
-    checkSuccessors(definition, successors, member -> mayKeepErasedRows(table, key, sets, member));
+    KeptKeyFinder keptKeys = new KeptKeyFinder(table, key, sets, target, this::loadSet);
+    Predicate<TableDefinition> mayKeepErasedRows =
+        owner -> {
+          // Without a column to test, a row may have got its key from a join.
+          List<KeyColumn> columns = successors.listKeyColumns(owner);
+          return columns.isEmpty()
+              || columns.stream().anyMatch(column -> keptKeys.mayKeepErasedKey(column, owner));
+        };
+    checkSuccessors(definition, successors, mayKeepErasedRows);
     for (TableDefinition owner : successors.listErasedTables()) {
-      if (!successors.isPlainCopy(owner) || mayKeepErasedRows(table, key, sets, owner)) {
+      if (!successors.isPlainCopy(owner) || mayKeepErasedRows.test(owner)) {
         addTombstones(definition, sets, owner);
       }
     }
-    for (ErasedTarget copy : successors.listErasedCopyTargets()) {
-      boolean isRepeated =
-          key != null
-              && key.name().equals(copy.keyName())
-              && isMember
-              && EraseDomains.listMissingSets(definition, copy.owner()).isEmpty();
-      if (!isRepeated && revivesErasedKeys(table, key, sets, copy, successors.listNameHolders())) {
-        addUnprovenCause(
-            definition,
-            "was rebuilt without keys that were erased from a table that got its rows, \"%s.%s\""
-                .formatted(copy.name().schemaName(), copy.name().name()));
-      }
-    }
-    for (ErasedTarget reload : successors.listErasedReloadTargets()) {
-      if (mayKeepErasedRows(table, key, sets, reload.keyName(), reload.owner())) {
-        addUnprovenCause(
-            definition,
-            "lost its name, and a client may have moved its rows to a table that has erased their keys, \"%s.%s\""
-                .formatted(reload.name().schemaName(), reload.name().name()));
-      }
-    }
+    checkTargets(
+        definition,
+        successors,
+        keptKeys,
+        successors.listErasedCopyTargets(),
+        successors::listKeyColumns,
+        "was rebuilt without keys that were erased from a table that got its rows");
+    checkTargets(
+        definition,
+        successors,
+        keptKeys,
+        successors.listErasedReloadTargets(),
+        _ -> KeyColumns.listAll(table.getDefinition()),
+        "lost its name, and a client may have moved its rows to a table that has erased their keys");
     long addedKeyCount =
         sets.stream().mapToLong(set -> set.countKeysOutside(table.getDefinition())).sum();
     if (addedKeyCount > 0) {
@@ -312,91 +319,52 @@ final class LaterErasures {
   }
 
   /**
-   * Returns false if {@code table} has a column like the erase key of {@code owner}, and the
-   * restore leaves no row with one of the erased keys of {@code owner} there.
+   * Adds {@code cause} if {@code restored} may bring back a key that one of {@code targets} erased.
    *
-   * @param key the column from which the restore erases the keys of {@code sets}, if any
+   * @param columnFinder returns the columns that may have filled the erase key of a target
    */
-  private boolean mayKeepErasedRows(
-      TableState table, @Nullable Field key, List<RestoredSet> sets, TableDefinition owner) {
-    String keyName = requireNonNull(TableKeys.findEraseKey(owner)).name();
-    return mayKeepErasedRows(table, key, sets, keyName, owner);
-  }
-
-  private boolean mayKeepErasedRows(
-      TableState table,
-      @Nullable Field key,
-      List<RestoredSet> sets,
-      String keyName,
-      TableDefinition owner) {
-    Field column = findKeyColumn(table, keyName, owner);
-    return column == null || !findKeptKeys(table, column, key, sets, loadSets(owner)).isEmpty();
-  }
-
-  /**
-   * Returns whether the restored {@code table} keeps a key that {@code copy} has erased, and that
-   * none of its rebuilds, the {@code holders}, still has.
-   */
-  private boolean revivesErasedKeys(
-      TableState table,
-      @Nullable Field key,
-      List<RestoredSet> sets,
-      ErasedTarget copy,
-      List<TableState> holders) {
-    Field column = findKeyColumn(table, copy.keyName(), copy.owner());
-    if (column == null) {
-      return false;
-    }
-    List<RestoredSet> erasedSets = loadSets(copy.owner());
-    Set<Value> keptKeys = findKeptKeys(table, column, key, sets, erasedSets);
-    for (TableState holder : holders) {
-      Field liveColumn = findKeyColumn(holder, copy.keyName(), copy.owner());
-      if (liveColumn != null && !keptKeys.isEmpty()) {
-        try {
-          keptKeys.removeAll(new ErasedRowFinder(liveColumn, erasedSets).findKeys(source, holder));
-        } catch (WharfException | UncheckedIOException _) {
-          // An unreadable table proves no key.
-          return true;
+  private void checkTargets(
+      TableDefinition restored,
+      TableSuccessors successors,
+      KeptKeyFinder keptKeys,
+      List<ErasedTarget> targets,
+      Function<ErasedTarget, List<KeyColumn>> columnFinder,
+      String cause) {
+    for (ErasedTarget other : targets) {
+      for (KeyColumn column : columnFinder.apply(other)) {
+        if (!repeatsErasures(restored, column, other)
+            && keptKeys.mayReviveErasedKey(
+                column, other.owner(), source, () -> successors.findLiveColumns(column, other))) {
+          addUnprovenCause(
+              restored,
+              "%s, \"%s.%s\": check column \"%s\"%s"
+                  .formatted(
+                      cause,
+                      other.name().schemaName(),
+                      other.name().name(),
+                      column.field().name(),
+                      column.isComputed() ? ", from which those keys may have been computed" : ""));
+          return;
         }
       }
     }
-    return !keptKeys.isEmpty();
   }
 
-  /** Returns null unless the column {@code name} can hold the erase keys of {@code owner}. */
-  private static @Nullable Field findKeyColumn(
-      TableState table, String name, TableDefinition owner) {
-    Field column = table.getDefinition().findField(name);
-    Type keyType = requireNonNull(TableKeys.findEraseKey(owner)).type();
-    return column != null
-            && (column.type().equals(keyType) || EraseDomains.areCompatible(column.type(), keyType))
-        ? column
-        : null;
+  /** Returns whether the restore erases all keys of {@code other} from {@code column} anyway. */
+  private static boolean repeatsErasures(
+      TableDefinition restored, KeyColumn column, ErasedTarget other) {
+    return EraseDomains.isMember(restored)
+        && !column.isComputed()
+        && column.field().equals(TableKeys.findEraseKey(restored))
+        && EraseDomains.listMissingSets(restored, other.owner()).isEmpty();
   }
 
-  /** Returns the keys of {@code erasedSets} that the restore leaves in {@code column}. */
-  private Set<Value> findKeptKeys(
-      TableState table,
-      Field column,
-      @Nullable Field key,
-      List<RestoredSet> repeatedSets,
-      List<RestoredSet> erasedSets) {
-    Set<Value> keys = new ErasedRowFinder(column, erasedSets).findKeys(target, table);
-    if (key != null && key.id() == column.id()) {
-      keys.removeIf(new ErasedRowFinder(column, repeatedSets).createKeyPredicate());
-    }
-    return keys;
-  }
-
-  /** Returns all tombstones of {@code owner}, without adding them to the restored warehouse. */
-  private List<RestoredSet> loadSets(TableDefinition owner) {
-    List<RestoredSet> ownerSets = new ArrayList<>();
-    for (TombstoneSet set : TableKeys.listTombstoneSets(owner)) {
-      RestoredSet ownerSet = new RestoredSet(set, saved, target, newer, source);
-      ownerSet.addLaterFiles();
-      ownerSets.add(ownerSet);
-    }
-    return ownerSets;
+  /** Returns all tombstones of {@code set}, without adding them to the restored warehouse. */
+  private RestoredSet loadSet(TombstoneSet set) {
+    RestoredSet loaded =
+        loadedSets.computeIfAbsent(set, _ -> new RestoredSet(set, saved, target, newer, source));
+    loaded.addLaterFiles();
+    return loaded;
   }
 
   /**

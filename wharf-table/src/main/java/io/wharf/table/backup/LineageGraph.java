@@ -138,15 +138,6 @@ final class LineageGraph {
                 : streamTargets(name, Kind.RENAME));
   }
 
-  /** Returns {@code end}, and the names whose tables were renamed to it. */
-  Set<Name> findEarlierNames(Name end) {
-    return findReachableNames(
-        List.of(end),
-        name ->
-            sourcesByName.getOrDefault(name, List.of()).stream()
-                .filter(source -> streamTargets(source, Kind.RENAME).anyMatch(name::equals)));
-  }
-
   /** Returns the names outside the backup that may have got rows of {@code start}. */
   Set<Name> findNewDerivedNames(Name start) {
     Set<Name> names = findReachableNames(List.of(start), this::streamAllTargets);

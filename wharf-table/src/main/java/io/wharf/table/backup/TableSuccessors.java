@@ -13,9 +13,13 @@ import io.wharf.table.Snapshot;
 import io.wharf.table.TableLineage.Event;
 import io.wharf.table.TableLineage.Kind;
 import io.wharf.table.TableState;
+import io.wharf.table.backup.KeyColumns.KeyColumn;
 import io.wharf.table.model.ErasureGuard.Name;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -40,6 +44,7 @@ final class TableSuccessors {
   private final Snapshot saved;
   private final Snapshot newer;
   private final LineageGraph graph;
+  private final KeyColumns keyColumns;
   private final boolean hasKeptName;
   private final boolean isUnrecorded;
 
@@ -51,7 +56,13 @@ final class TableSuccessors {
   /** The successors' names, without those that follow a copy to a member of the backup. */
   private final Set<Name> replacementNames;
 
-  TableSuccessors(TableDefinition table, Snapshot saved, Snapshot newer, LineageGraph graph) {
+  TableSuccessors(
+      TableDefinition table,
+      Snapshot saved,
+      Snapshot newer,
+      LineageGraph graph,
+      KeyColumns keyColumns) {
+    this.keyColumns = keyColumns;
     this.table = table;
     this.saved = saved;
     this.newer = newer;
@@ -124,19 +135,12 @@ final class TableSuccessors {
   }
 
   /**
-   * Returns whether the members under {@code name} were also filled from another member of the
-   * backup, and have a key column that {@code table} lacks. They are no archive of {@code table}.
+   * Returns whether the tables under {@code name} were also filled from another member of the
+   * backup. They may have their keys from there, so only {@link #listErasedCopyTargets} has them.
    */
   private boolean hasKeysOfOtherMember(Name name) {
-    List<String> keyNames =
-        Stream.concat(
-                graph.streamLaterEvents(Set.of(name), Kind.MEMBERSHIP).map(Event::keyName),
-                streamLiveTables(Set.of(name)).map(TableSuccessors::getKeyName))
-            .toList();
-    return !keyNames.isEmpty()
-        && keyNames.stream().allMatch(key -> !key.isEmpty() && table.findField(key) == null)
-        && graph.findSourceNames(name).stream()
-            .anyMatch(source -> !source.equals(Name.of(table)) && isSavedMember(source));
+    return graph.findSourceNames(name).stream()
+        .anyMatch(source -> !source.equals(Name.of(table)) && isSavedMember(source));
   }
 
   private boolean hasMember(
@@ -163,13 +167,29 @@ final class TableSuccessors {
   }
 
   /**
-   * Returns the tables with later erasures that have all columns of {@code table}, and to which a
-   * client may have moved its rows. The log cannot tell such rows from any others of a client.
+   * Returns the columns of {@code table} that may have filled the erase key of {@code owner}. These
+   * are all its columns if only a client can have carried the rows.
+   */
+  List<KeyColumn> listKeyColumns(TableDefinition owner) {
+    return graph.findSourceNames(Name.of(owner)).contains(Name.of(table))
+        ? keyColumns.listSources(table, Name.of(owner), getKeyName(owner))
+        : KeyColumns.listAll(table);
+  }
+
+  /** A key that was assigned in {@code target} counts as computed from the copied one. */
+  List<KeyColumn> listKeyColumns(ErasedTarget target) {
+    boolean hasAssignedKeys = hasLaterReassignments(graph.findLaterNames(target.name()));
+    return keyColumns.listSources(table, target.name(), target.keyName()).stream()
+        .map(column -> new KeyColumn(column.field(), column.isComputed() || hasAssignedKeys))
+        .toList();
+  }
+
+  /**
+   * Returns the tables with later erasures to which a client may have moved the rows of {@code
+   * table}. The log cannot tell such rows from any others of a client.
    */
   List<ErasedTarget> listErasedReloadTargets() {
-    return listErasedTargets(
-        graph.findReloadNames(Name.of(table)),
-        other -> table.fields().stream().allMatch(field -> other.findField(field.name()) != null));
+    return listErasedTargets(graph.findReloadNames(Name.of(table)));
   }
 
   /** Returns the tables with later erasures that statements filled from a rebuilt {@code table}. */
@@ -187,21 +207,37 @@ final class TableSuccessors {
                         holder ->
                             streamHolders(newer, Set.of(name))
                                 .anyMatch(live -> live.getDefinition().id() == holder.id())));
+    targetNames.addAll(names);
     targetNames.removeAll(successorNames);
-    return listErasedTargets(targetNames, _ -> true);
-  }
-
-  /** Returns the live tables under the name of {@code table}, and under its later names. */
-  List<TableState> listNameHolders() {
-    return streamHolders(newer, graph.findLaterNames(Name.of(table))).toList();
+    return listErasedTargets(targetNames);
   }
 
   /**
-   * Returns one target for each key column of {@code table} and each source of tombstones. A
-   * dropped table with tombstones of its own is refused as a successor of some table.
+   * Returns the live columns that continue {@code column}, under the name of {@code table} and its
+   * later names. Those that fill the key of {@code target} in its place count too.
    */
-  private List<ErasedTarget> listErasedTargets(
-      Set<Name> tableNames, Predicate<TableDefinition> hasColumns) {
+  Map<TableState, List<Field>> findLiveColumns(KeyColumn column, ErasedTarget target) {
+    Map<TableState, List<Field>> fieldsByHolder = new LinkedHashMap<>();
+    for (TableState holder : streamHolders(newer, graph.findLaterNames(Name.of(table))).toList()) {
+      TableDefinition live = holder.getDefinition();
+      fieldsByHolder.put(
+          holder,
+          live.fields().stream()
+              .filter(field -> !field.type().isNested())
+              .filter(
+                  field ->
+                      keyColumns.hasUnchangedCopy(
+                              table, column.field(), Name.of(live), field.name())
+                          || (!column.isComputed()
+                              && keyColumns.hasUnchangedCopy(
+                                  live, field, target.name(), target.keyName())))
+              .toList());
+    }
+    return fieldsByHolder;
+  }
+
+  /** A dropped table with tombstones of its own is refused as a successor of some table. */
+  private List<ErasedTarget> listErasedTargets(Set<Name> tableNames) {
     Stream<ErasedTarget> liveTargets =
         streamLiveTables(tableNames)
             .filter(
@@ -209,14 +245,12 @@ final class TableSuccessors {
                     getEvents(other.id()).erasureSequence() > saved.getSequence()
                         || (EraseDomains.isMember(other)
                             && hasLaterTombstones(EraseDomains.getDomainId(other))))
-            .filter(hasColumns)
             .map(other -> new ErasedTarget(Name.of(other), getKeyName(other), other));
     Stream<ErasedTarget> droppedMembers =
         graph
             .streamLaterEvents(tableNames, Kind.MEMBERSHIP)
             .sorted()
             .filter(event -> hasLaterTombstones(event.domainId()))
-            .filter(event -> mayHaveHadColumns(event.name(), hasColumns))
             .flatMap(
                 event ->
                     Stream.ofNullable(newer.findTable(event.domainId()))
@@ -224,49 +258,51 @@ final class TableSuccessors {
                             domain ->
                                 new ErasedTarget(
                                     event.name(), event.keyName(), domain.getDefinition())));
-    Set<List<Object>> knownSources = new HashSet<>();
-    return Stream.concat(liveTargets, droppedMembers)
-        .filter(target -> table.findField(target.keyName()) != null)
-        .filter(
-            target ->
-                knownSources.add(
-                    List.of(target.keyName(), TableKeys.listTombstoneSets(target.owner()))))
-        .toList();
-  }
-
-  /**
-   * A dropped table's columns are unknown, unless it was one build of a table that still exists.
-   */
-  private boolean mayHaveHadColumns(Name droppedName, Predicate<TableDefinition> hasColumns) {
-    Set<Name> earlierNames = graph.findEarlierNames(droppedName);
-    return streamHolders(newer, earlierNames).findAny().isEmpty()
-        || Stream.concat(streamHolders(saved, earlierNames), streamHolders(newer, earlierNames))
-            .map(TableState::getDefinition)
-            .anyMatch(hasColumns);
+    return Stream.concat(liveTargets, droppedMembers).toList();
   }
 
   /** Returns whether a member that replaced {@code table} had its erase key in another column. */
   boolean hasMovedKey(Field key) {
     Set<Name> tracedNames =
         graph.findTracedSuccessorNames(Name.of(table), name -> !isSavedMember(name));
-    // The names that the key's column has had, if it was only renamed.
-    Set<String> keyNames = new HashSet<>(Set.of(key.name()));
+    List<TableDefinition> members = new ArrayList<>();
     for (TableDefinition member :
         streamLiveTables(tracedNames).filter(EraseDomains::isMember).toList()) {
-      String keyName = getKeyName(member);
-      if (!keyName.equals(key.name())
-          && (table.findField(keyName) != null || member.findField(key.name()) != null)) {
+      Name name = Name.of(member);
+      Predicate<String> continuesKey =
+          column -> keyColumns.hasUnchangedCopy(table, key, name, column);
+      if (hasOtherSource(key, name, getKeyName(member))
+          || (!continuesKey.test(getKeyName(member))
+              && member.fields().stream().map(Field::name).anyMatch(continuesKey))) {
         return true;
       }
-      keyNames.add(keyName);
+      members.add(member);
     }
     TableState present = newer.findTable(table.id());
     if (present != null && TableKeys.findEraseKey(present.getDefinition()) != null) {
-      keyNames.add(getKeyName(present.getDefinition()));
+      members.add(present.getDefinition());
     }
+    // A dropped member's other columns are unknown, so its key must continue an accepted one.
     return graph
         .streamLaterEvents(tracedNames, Kind.MEMBERSHIP)
-        .anyMatch(event -> !keyNames.contains(event.keyName()));
+        .anyMatch(
+            event ->
+                hasOtherSource(key, event.name(), event.keyName())
+                    || !(keyColumns.hasUnchangedCopy(table, key, event.name(), event.keyName())
+                        || members.stream()
+                            .anyMatch(
+                                member ->
+                                    keyColumns.hasUnchangedCopy(
+                                        member,
+                                        requireNonNull(TableKeys.findEraseKey(member)),
+                                        event.name(),
+                                        event.keyName()))));
+  }
+
+  /** Returns whether {@code column} of {@code target} may have other values than {@code key}. */
+  private boolean hasOtherSource(Field key, Name target, String column) {
+    return keyColumns.listSources(table, target, column).stream()
+        .anyMatch(source -> source.isComputed() || source.field().id() != key.id());
   }
 
   private static String getKeyName(TableDefinition owner) {

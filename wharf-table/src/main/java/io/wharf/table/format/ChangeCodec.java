@@ -85,12 +85,7 @@ public final class ChangeCodec {
           case Change.ArchiveKeys archive ->
               stored.setArchiveKeys(IdempotencyCodec.encodeChange(archive));
           case Change.ReassignEraseKey(long tableId) -> stored.setReassignEraseKey(tableId);
-          case Change.CopyRows(long tableId, List<Long> sourceIds, boolean isExhaustive) ->
-              stored.setCopyRows(
-                  Stored.Change.CopyRows.newBuilder()
-                      .setTableId(tableId)
-                      .addAllSourceIds(sourceIds)
-                      .setIsExhaustive(isExhaustive));
+          case Change.CopyRows copy -> stored.setCopyRows(CopyRowsCodec.encode(copy));
           case Change.LedgerChange ledgerChange -> LedgerChangeCodec.encode(ledgerChange);
           case Change.AddResidualCopies added ->
               stored.setAddResidualCopies(
@@ -171,11 +166,7 @@ public final class ChangeCodec {
           throw new IllegalArgumentException("the caller must skip an idempotency change");
       case SET_ERASURE_GUARD -> ErasureCodec.decodeGuard(stored.getSetErasureGuard());
       case REASSIGN_ERASE_KEY -> new Change.ReassignEraseKey(stored.getReassignEraseKey());
-      case COPY_ROWS ->
-          new Change.CopyRows(
-              stored.getCopyRows().getTableId(),
-              List.copyOf(stored.getCopyRows().getSourceIdsList()),
-              stored.getCopyRows().getIsExhaustive());
+      case COPY_ROWS -> CopyRowsCodec.decode(stored.getCopyRows());
       case RECORD_ADOPTION -> LedgerChangeCodec.decodeAdoption(stored.getRecordAdoption());
       case EDIT_ADOPTIONS -> LedgerChangeCodec.decodeEdit(stored.getEditAdoptions());
       case ADD_LEDGER_DIGESTS -> LedgerChangeCodec.decodeAddition(stored.getAddLedgerDigests());

@@ -257,11 +257,18 @@ public sealed interface Change {
   record ReassignEraseKey(long tableId) implements Change {}
 
   /**
-   * Declares that the statement has read the tables {@code sourceIds} to fill another table.
+   * Declares that the statement has read the tables {@code sourceIds} to fill a table. That table
+   * is among them if a column got values of another, or computed ones.
    *
    * @param isExhaustive whether the table's preceding write has no rows from a client or a file
+   * @param columnsBySourceId all columns that each source has filled; unknown for an absent source
    */
-  record CopyRows(long tableId, List<Long> sourceIds, boolean isExhaustive) implements Change {}
+  record CopyRows(
+      long tableId,
+      List<Long> sourceIds,
+      boolean isExhaustive,
+      Map<Long, List<ColumnCopy>> columnsBySourceId)
+      implements Change {}
 
   /** Declares that the clock of the next entry is right, even if it is behind the log. */
   record ResetClock() implements Change {}

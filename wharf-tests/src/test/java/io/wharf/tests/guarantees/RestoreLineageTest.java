@@ -219,7 +219,7 @@ class RestoreLineageTest {
   @ValueSource(
       strings = {
         "|INSERT INTO member VALUES (7), (42); DROP TABLE raw;" + ERASE_DOMAIN,
-        "|CREATE TABLE archive AS SELECT raw.* FROM raw JOIN member USING (customer);"
+        "|CREATE TABLE archive AS SELECT raw.* FROM raw JOIN member USING (customer); DELETE FROM raw WHERE customer = 42;"
             + SWAP_RAW
             + ERASE_DOMAIN,
         "ALTER TABLE raw RENAME customer TO buyer|CREATE TABLE archive (LIKE member INCLUDING ALL); INSERT INTO archive TABLE raw;"
@@ -254,8 +254,7 @@ class RestoreLineageTest {
             + "|7, 42",
         "ALTER TABLE raw ADD name text|INSERT INTO member VALUES (8);"
             + SWAP_MEMBER_ALONE
-            + "DROP TABLE raw;"
-            + ERASE_DOMAIN
+            + "DROP TABLE raw; ERASE FROM DOMAIN d WHERE VALUE = 8;"
             + SWAP_MEMBER_ALONE
             + "|7 null, 42 null",
         JOIN_RAW + "|INSERT INTO member VALUES (8); DROP TABLE raw;" + ERASE_DOMAIN + "|7",

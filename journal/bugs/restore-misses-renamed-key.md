@@ -1,0 +1,16 @@
+# A restore revived a customer whose key had reached a column of another name
+
+**Found by** a review of the fix for [unrecorded successors](restore-misses-unrecorded-successor.md).
+
+**Symptom.** A statement or a client moved `orders.customer_id` into the erase key of `sales`, which had another name. After the drop of `orders` and an ERASE on `sales`, `restore --erasures-from` succeeded with the customer.
+
+**Cause.** Five checks looked for the key in the backup's column of the same name.
+
+**Fix.** They use the [column lineage](../column-lineage.md), and test every column where a client may have carried the rows.
+
+**Failed attempts.** The first version ignored a table's live rows in the test of a reload, and so would have refused a mere rename beside a stream of changes.
+
+**Cost.** More needless refusals of dropped tables: see that entry.
+Two older test cases changed. One required the acceptance of a dropped table with an erased key beside a client's load, which is this bug. The other required a refusal although the rebuild still had the customer, and now deletes that row first.
+
+**Test.** `RestoreColumnLineageTest` and `restore_matches_columns_by_name.py`.

@@ -1,0 +1,103 @@
+package io.wharf.table;
+
+import io.wharf.table.ColumnLineage.Edge;
+import io.wharf.table.TableLineage.Kind;
+import io.wharf.table.model.ColumnCopy;
+import io.wharf.table.model.ErasureGuard.Name;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Follows the values of a column back through the copies and renames of a {@link TableLineage}.
+ *
+ * <p>Invariant: two columns are related only by those records. Where a copy's columns were not
+ * recorded, every column of its source counts.
+ */
+public final class ColumnSources {
+  /** Stands for every column of a table. No column has this name. */
+  public static final String ANY_COLUMN = "";
+
+  /**
+   * A column of the tables under one name.
+   *
+   * @param isComputed false if its values keep their text on the way
+   */
+  public record Source(Name table, String column, boolean isComputed) {}
+
+  private final ColumnLineage columns;
+  private final long startSequence;
+  private final Map<Name, List<Name>> renamedByTarget = new HashMap<>();
+  private final Map<Name, List<Name>> copiedByTarget = new HashMap<>();
+
+  /** Uses all copies between tables, and the renames and updates after {@code startSequence}. */
+  public ColumnSources(TableLineage lineage, long startSequence) {
+    columns = lineage.columns();
+    this.startSequence = startSequence;
+    lineage
+        .sequencesByEvent()
+        .forEach(
+            (event, sequence) -> {
+              if (event.kind() == Kind.COPY
+                  || (event.kind() == Kind.RENAME && sequence > startSequence)) {
+                (event.kind() == Kind.COPY ? copiedByTarget : renamedByTarget)
+                    .computeIfAbsent(event.target(), _ -> new ArrayList<>())
+                    .add(event.name());
+              }
+            });
+  }
+
+  /**
+   * Returns the {@code columnNames} of {@code table}, and the columns that may have filled them.
+   */
+  public Set<Source> findSources(Name table, Collection<String> columnNames) {
+    Set<Source> sources = new HashSet<>();
+    columnNames.forEach(name -> sources.add(new Source(table, name, false)));
+    Queue<Source> pending = new ArrayDeque<>(sources);
+    while (!pending.isEmpty()) {
+      visitDirectSources(
+          pending.remove(),
+          source -> {
+            if (sources.add(source)) {
+              pending.add(source);
+            }
+          });
+    }
+    return sources;
+  }
+
+  private void visitDirectSources(Source target, Consumer<Source> visitor) {
+    for (Name name : renamedByTarget.getOrDefault(target.table, List.of())) {
+      visitor.accept(new Source(name, target.column, target.isComputed));
+    }
+    for (Name name : copiedByTarget.getOrDefault(target.table, List.of())) {
+      Edge edge = new Edge(name, target.table);
+      if (target.column.equals(ANY_COLUMN)
+          || columns.untracedSequence() > startSequence
+          || !columns.copiesByEdge().containsKey(edge)) {
+        visitor.accept(new Source(name, ANY_COLUMN, target.isComputed));
+      }
+      visitCopies(edge, target, 0, visitor);
+    }
+    visitCopies(new Edge(target.table, target.table), target, startSequence, visitor);
+  }
+
+  private void visitCopies(Edge edge, Source target, long afterSequence, Consumer<Source> visitor) {
+    Map<ColumnCopy, Long> sequences = columns.copiesByEdge().getOrDefault(edge, Map.of());
+    sequences.forEach(
+        (copy, sequence) -> {
+          if (sequence > afterSequence && copy.targetColumn().equals(target.column)) {
+            visitor.accept(
+                new Source(
+                    edge.source(), copy.sourceColumn(), target.isComputed || copy.isComputed()));
+          }
+        });
+  }
+}

@@ -1,0 +1,73 @@
+package io.wharf.tests.guarantees;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A purged batch waits again for a dropped table that got values of the erased one. */
+class DroppedCopyTest {
+  private static final String PURGE =
+      "ERASE FROM t WHERE id = 42; OPTIMIZE t PURGE; VACUUM DROPPED; VACUUM t";
+
+  private InProcessCluster cluster;
+  private SqlClient client;
+
+  @BeforeEach
+  void createTables(@TempDir Path directory) throws IOException {
+    cluster = new InProcessCluster(directory);
+    client = cluster.connect(0);
+    execute(
+        "CREATE TABLE t WITH (erase_key = 'id') AS SELECT n::bigint AS id, md5(n::text) AS name FROM generate_series(1, 100) n");
+  }
+
+  @AfterEach
+  void stopCluster() {
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TABLE s AS SELECT id::text AS buyer FROM t",
+        "CREATE TABLE s AS SELECT name FROM t",
+        "CREATE TABLE other AS TABLE t; CREATE TABLE s AS TABLE other",
+        "CREATE TABLE staged AS TABLE t; ALTER TABLE staged RENAME TO s"
+      })
+  void compactedCopyReopensBatchWhateverItsColumnNames(String copy) {
+    execute(copy + "; INSERT INTO s TABLE s;" + PURGE + "; OPTIMIZE s FULL");
+    assertThat(getState()).isEqualTo("purged");
+
+    execute("DROP TABLE s");
+
+    assertThat(getState()).isEqualTo("residual");
+    execute("VACUUM DROPPED");
+    assertThat(getState()).isEqualTo("purged");
+  }
+
+  @Test
+  void copyOfNamesakeInOtherSchemaLeavesBatchPurged() {
+    execute(
+        "CREATE SCHEMA app; CREATE TABLE app.t AS SELECT 1 AS id; CREATE TABLE s AS TABLE app.t;"
+            + PURGE
+            + "; SET wharf.ignore_erasures = on; DROP TABLE t; VACUUM DROPPED; VACUUM");
+
+    execute("DROP TABLE s");
+
+    assertThat(getState()).isEqualTo("purged");
+  }
+
+  private String getState() {
+    return client.query("SELECT DISTINCT state FROM system.erasures");
+  }
+
+  private void execute(String script) {
+    client.execute(script.split(";"));
+  }
+}

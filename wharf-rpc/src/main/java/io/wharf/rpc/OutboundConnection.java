@@ -33,6 +33,11 @@ final class OutboundConnection extends FrameHandler {
     return failureReason != null;
   }
 
+  /** Makes the calls of a connection that is never opened fail with {@code reason}. */
+  void refuseCalls(String reason) {
+    failureReason = reason;
+  }
+
   /** Lets the pending calls end first. */
   void closeWhenIdle() {
     closesWhenIdle = true;

@@ -243,6 +243,11 @@ public final class RpcNode implements Transport, AutoCloseable {
 
   private OutboundConnection connect(NodeAddress target) {
     OutboundConnection connection = new OutboundConnection(target);
+    // A stopped event loop would notify no listener, so the calls would never end.
+    if (eventLoops.isShuttingDown()) {
+      connection.refuseCalls("node " + address + " has stopped");
+      return connection;
+    }
     ChannelFuture connecting =
         new Bootstrap()
             .group(eventLoops)

@@ -12,6 +12,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.time.Duration;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
@@ -87,6 +88,18 @@ class RpcNodeTest {
         }
       }
     }
+  }
+
+  @Test
+  void callOfClosedNodeFails() throws IOException {
+    RpcNode server = startNode("");
+    RpcNode client = startNode("");
+    client.close();
+
+    assertThat(client.call(server.getAddress(), new Divide(1)))
+        .failsWithin(Duration.ofSeconds(30))
+        .withThrowableThat()
+        .withCauseInstanceOf(NodeUnreachableException.class);
   }
 
   @Test

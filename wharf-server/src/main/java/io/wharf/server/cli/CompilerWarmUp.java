@@ -136,7 +136,7 @@ final class CompilerWarmUp implements ClientChannel {
   }
 
   private int runStatements() throws IOException, InterruptedException {
-    deleteDirectory();
+    deleteDirectory(directory);
     NodeAddress coordinatorAddress = findFreeAddress();
     NodeConfiguration configuration = configure(coordinatorAddress, coordinatorAddress);
     int count;
@@ -151,7 +151,7 @@ final class CompilerWarmUp implements ClientChannel {
         ClientSession session = coordinator.openSession("wharf", Map.of(), this)) {
       count = runScripts(session);
     }
-    deleteDirectory();
+    deleteDirectory(directory);
     return count;
   }
 
@@ -230,8 +230,18 @@ final class CompilerWarmUp implements ClientChannel {
         0);
   }
 
-  private void deleteDirectory() throws IOException {
-    try (Stream<Path> paths = Files.walk(Files.createDirectories(directory))) {
+  /**
+   * The background jobs of a closed warehouse may still create files. They do so by path, so they
+   * cannot reach the directory once it is renamed.
+   */
+  static void deleteDirectory(Path directory) throws IOException {
+    Path renamed = directory.resolveSibling(directory.getFileName() + "-deleted");
+    deleteTree(renamed);
+    deleteTree(Files.move(Files.createDirectories(directory), renamed));
+  }
+
+  private static void deleteTree(Path root) throws IOException {
+    try (Stream<Path> paths = Files.walk(Files.createDirectories(root))) {
       for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
         Files.deleteIfExists(path);
       }

@@ -15,10 +15,12 @@ import io.wharf.worker.RestartCheck;
 import io.wharf.worker.TaskActivity;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -98,6 +100,34 @@ class CompilerWarmUpTest {
       assertThat(RestartCheck.isWorkerNeeded(worker, ENDLESS_PERIOD))
           .as("enough workers")
           .isFalse();
+    }
+  }
+
+  @Test
+  void deletesDirectoryInWhichJobStillCreatesFiles() throws IOException, InterruptedException {
+    Path warehouse = Files.createDirectory(directory.resolve("warm-up"));
+    for (int index = 0; index < 1000; index++) {
+      Files.createFile(warehouse.resolve("old-" + index));
+    }
+    Thread job = Thread.ofPlatform().start(() -> createFilesUntilFailure(warehouse));
+    try {
+      CompilerWarmUp.deleteDirectory(warehouse);
+    } finally {
+      job.interrupt();
+      job.join();
+    }
+
+    assertThat(directory).isEmptyDirectory();
+  }
+
+  private static void createFilesUntilFailure(Path parent) {
+    try {
+      for (int index = 0; !Thread.interrupted(); index++) {
+        Files.createFile(parent.resolve("new-" + index));
+        LockSupport.parkNanos(100_000);
+      }
+    } catch (IOException _) {
+      // The directory is gone.
     }
   }
 

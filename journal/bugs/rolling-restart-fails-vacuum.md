@@ -8,8 +8,11 @@
 
 **Fix.** For 30 s, attempts do not count while the node is starting, or is an unreachable coordinator or drained worker.
 
-**Failed or rejected attempts.** None. A worker that exits without draining still fails the VACUUM at once, and a later one completes the purge.
+**Failed or rejected attempts.** None.
 
-**Cost.** With a coordinator that stays down, or a worker that was drained for good in the last 10 minutes, that VACUUM fails after 30 s instead of 1 s.
+**A lost worker** still failed the VACUUM, for 10 minutes, until the coordinator had forgotten it. It now counts at once like any absent node: its directory is a residual copy.
 
-**Test.** `PurgeDerivedDataTest.purgeWaitsForRestartOfNode`.
+**Cost.** With a coordinator that stays down, that VACUUM fails after 30 s instead of 1 s. With a worker that was drained for good in the last 10 minutes, it takes 30 s.
+
+**Test.** `PurgeDerivedDataTest.purgeWaitsForRestartOfNode` and `PurgeTest.purgeIsNotReportedWhileNodeKeepsItsCaches`. Five tests had expected the 58030.
+Three now expect the residual copy, and two that only needed a failed eviction get it from the store.

@@ -20,11 +20,13 @@ import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
 import io.wharf.table.model.ErasureBatch;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -56,12 +58,12 @@ final class CacheEvictor {
   }
 
   /**
-   * Evicts on every coordinator and every known worker, or throws 58030.
+   * Evicts on every coordinator and every known worker that is not lost, or throws 58030.
    *
    * @param purgeSequences of the purges that this completes, by table id
    * @param registered the directories in the store. A worker that has left and has none there was
    *     decommissioned or forgotten, and is not asked.
-   * @return the directories of those nodes
+   * @return the directories of those nodes. The caller lists the other registered ones as residual.
    */
   Set<LocalDirectoryId> evictOnAllNodes(
       Map<Long, Long> purgeSequences, Set<LocalDirectoryId> registered) {
@@ -71,17 +73,32 @@ final class CacheEvictor {
     RetainCachedFiles request = createRequest(snapshot, allSequences, purgeSequences.keySet());
     Set<NodeAddress> registeredAddresses =
         registered.stream().map(LocalDirectoryId::address).collect(Collectors.toSet());
-    return awaitReplies(
-        Stream.concat(
-                streamAwaitedCoordinators(snapshot, registered),
-                membership.getStatuses().stream()
-                    .filter(
-                        status ->
-                            (status.reachable() && !status.member().draining())
-                                || registeredAddresses.contains(status.member().address()))
-                    .map(status -> status.member().address()))
-            .map(node -> callWithRetries(node, request))
-            .toList());
+    List<CompletableFuture<Optional<LocalDirectoryId>>> replies = new ArrayList<>();
+    streamAwaitedCoordinators(snapshot, registered)
+        .forEach(node -> replies.add(callWithRetries(node, request).thenApply(Optional::of)));
+    for (Membership.MemberStatus status : membership.getStatuses()) {
+      NodeAddress worker = status.member().address();
+      if (registeredAddresses.contains(worker)) {
+        replies.add(evictUnlessLost(worker, request));
+      } else if (status.reachable() && !status.member().draining()) {
+        replies.add(callWithRetries(worker, request).thenApply(Optional::of));
+      }
+    }
+    return awaitReplies(replies).stream().flatMap(Optional::stream).collect(Collectors.toSet());
+  }
+
+  private CompletableFuture<Optional<LocalDirectoryId>> evictUnlessLost(
+      NodeAddress worker, RetainCachedFiles request) {
+    return callWithRetries(worker, request)
+        .thenApply(Optional::of)
+        .exceptionallyCompose(
+            failure -> {
+              if (membership.isReachable(worker)) {
+                return CompletableFuture.failedFuture(failure);
+              }
+              LOGGER.warn("worker {} misses a purge: {}", worker, failure.toString());
+              return CompletableFuture.completedFuture(Optional.empty());
+            });
   }
 
   /** Evicts on those of {@code nodes} that are in the cluster, and returns their directories. */

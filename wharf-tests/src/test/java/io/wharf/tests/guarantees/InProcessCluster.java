@@ -228,6 +228,17 @@ public final class InProcessCluster implements AutoCloseable {
     return coordinators[0].getCompactor();
   }
 
+  /** Makes a purge fail when it evicts the caches, until {@link #removeInterceptor}. */
+  void failListingOfNodes() {
+    setInterceptor(
+        call -> {
+          if (call.methodName().equals("list") && call.objectName().equals("nodes/")) {
+            throw new IOException("access denied");
+          }
+          return call.action().call();
+        });
+  }
+
   void removeInterceptor() {
     interceptor = NO_FAULT;
   }

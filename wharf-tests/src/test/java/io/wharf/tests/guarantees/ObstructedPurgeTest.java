@@ -128,11 +128,23 @@ class ObstructedPurgeTest {
   void silentNodeKeepsNoCopyInStore() throws IOException {
     cluster.killNode("worker-0");
 
+    client.execute("VACUUM t");
+
+    assertThat(client.query("SELECT state FROM system.erasures")).isEqualTo("residual");
+    assertThat(listRemainingCopies()).isEmpty();
+    cluster.restartNodes();
+    assertNextVacuumCompletesPurge();
+  }
+
+  @Test
+  void failedEvictionKeepsNoCopyInStore() throws IOException {
+    cluster.failListingOfNodes();
+
     assertThat(client.tryExecute("VACUUM t")).isEqualTo("58030");
 
     assertThat(client.query("SELECT state FROM system.erasures")).isEqualTo("rewritten");
     assertThat(listRemainingCopies()).isEmpty();
-    cluster.restartNodes();
+    cluster.removeInterceptor();
     assertNextVacuumCompletesPurge();
   }
 

@@ -478,7 +478,7 @@ class PurgeProofTest {
   void summaryNamesNodeThatPurgeWaitsFor() {
     client.execute(ERASE, "OPTIMIZE t PURGE");
     assertThat(describeAwaitedStep()).contains("history");
-    cluster.killNode("worker-0");
+    cluster.failListingOfNodes();
 
     assertThat(client.tryExecute("VACUUM t")).isEqualTo("58030");
 

@@ -358,8 +358,11 @@ class PurgeTest {
   void purgeIsNotReportedWhileNodeKeepsItsCaches() throws IOException {
     client.execute("ERASE FROM t WHERE customer = " + CUSTOMER, "OPTIMIZE t PURGE");
     cluster.killNode("worker-0");
-    assertThat(client.tryExecute("VACUUM t")).isEqualTo("58030");
-    assertThat(client.query("SELECT state FROM system.erasures")).isEqualTo("rewritten");
+    client.execute("VACUUM t");
+    assertThat(client.query("SELECT state, purged_at FROM system.erasures"))
+        .isEqualTo("residual null");
+    assertThat(client.query("SELECT kind, location FROM system.residual_copies"))
+        .isEqualTo("local_directory " + cluster.getAddress("worker-0"));
     cluster.restartNodes();
     client.execute("VACUUM t");
     assertPurgedWithoutTrace();
@@ -465,9 +468,11 @@ class PurgeTest {
             client.queryLong("SELECT count(*) FROM system.nodes WHERE role = 'worker'")
                 == InProcessCluster.WORKER_COUNT);
     cluster.killNode("worker-0");
-    assertThat(client.tryExecute("VACUUM"))
+    client.execute("VACUUM");
+    assertThat(client.query("SELECT kind, location FROM system.residual_copies"))
         .as("a statement may have cached the original since the first eviction")
-        .isEqualTo("58030");
+        .isEqualTo("local_directory " + cluster.getAddress("worker-0"));
+    assertThat(client.query("SELECT state FROM system.erasures")).isEqualTo("residual");
     cluster.restartNodes();
     client.execute("VACUUM");
 
@@ -1022,9 +1027,9 @@ class PurgeTest {
   void retriedPurgeRedactsCheckpointThatFollowedFirstAttempt() throws IOException {
     CommitLog log = StoreAudit.openLog(cluster.store);
     client.execute("ERASE FROM t WHERE customer = " + CUSTOMER, "OPTIMIZE t PURGE");
-    cluster.killNode("worker-0");
+    cluster.failListingOfNodes();
     assertThat(client.tryExecute("VACUUM t")).isEqualTo("58030");
-    cluster.restartNodes();
+    cluster.removeInterceptor();
     log.getLogStore().writeCheckpoint(log.getLatest());
 
     client.execute("VACUUM t");

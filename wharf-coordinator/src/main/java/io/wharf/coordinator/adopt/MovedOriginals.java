@@ -55,8 +55,11 @@ record MovedOriginals(ObjectStore store) {
     }
   }
 
-  /** Returns those of {@code absentFiles} that exist under another path near their directory. */
-  Set<Path> findMovedFiles(List<Path> absentFiles) {
+  /**
+   * Returns those of {@code absentFiles} that exist near their directory, under a path that {@code
+   * listedLocations} lacks.
+   */
+  Set<Path> findMovedFiles(List<Path> absentFiles, Set<String> listedLocations) {
     Map<Path, Map<String, Set<Path>>> identitiesByRoot = new HashMap<>();
     Set<Path> movedFiles = new HashSet<>();
     try {
@@ -69,7 +72,7 @@ record MovedOriginals(ObjectStore store) {
       }
       for (Map.Entry<Path, Map<String, Set<Path>>> search : identitiesByRoot.entrySet()) {
         if (!search.getValue().isEmpty()) {
-          movedFiles.addAll(searchTree(search.getKey(), search.getValue()));
+          movedFiles.addAll(searchTree(search.getKey(), search.getValue(), listedLocations));
         }
       }
     } catch (IOException e) {
@@ -112,7 +115,8 @@ record MovedOriginals(ObjectStore store) {
   }
 
   /** Follows no link, and skips other volumes and what it cannot read. */
-  private static Set<Path> searchTree(Path root, Map<String, Set<Path>> filesByIdentity)
+  private static Set<Path> searchTree(
+      Path root, Map<String, Set<Path>> filesByIdentity, Set<String> listedLocations)
       throws IOException {
     Set<Path> movedFiles = new HashSet<>();
     Files.walkFileTree(
@@ -134,7 +138,7 @@ record MovedOriginals(ObjectStore store) {
           @Override
           public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
             try {
-              if (attributes.isRegularFile()) {
+              if (attributes.isRegularFile() && !listedLocations.contains(file.toString())) {
                 movedFiles.addAll(
                     filesByIdentity.getOrDefault(formatIdentity(file, attributes), Set.of()));
               }

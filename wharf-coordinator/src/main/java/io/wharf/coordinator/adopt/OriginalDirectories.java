@@ -64,8 +64,11 @@ public record OriginalDirectories(ObjectStore store) {
             .count();
   }
 
-  /** Returns those of {@code absentLocations} that are not local, or are known to be deleted. */
-  public List<String> selectDeleted(List<String> absentLocations) {
+  /**
+   * Returns those of {@code absentLocations} that are not local, are known to be deleted, or have
+   * moved to one of {@code listedLocations}.
+   */
+  public List<String> selectDeleted(List<String> absentLocations, Set<String> listedLocations) {
     Map<Path, Boolean> recordsByDirectory = new HashMap<>();
     List<String> locations =
         absentLocations.stream()
@@ -78,7 +81,8 @@ public record OriginalDirectories(ObjectStore store) {
     Set<Path> movedFiles =
         new MovedOriginals(store)
             .findMovedFiles(
-                locations.stream().filter(OriginalDirectories::isLocal).map(Path::of).toList());
+                locations.stream().filter(OriginalDirectories::isLocal).map(Path::of).toList(),
+                listedLocations);
     return locations.stream()
         .filter(location -> !isLocal(location) || !movedFiles.contains(Path.of(location)))
         .toList();

@@ -163,7 +163,9 @@ final class ResidualCopyTracker {
       OriginalDirectories directories = new OriginalDirectories(store);
       directories.recordDirectories(locations);
       Set<String> obsolete =
-          new TreeSet<>(directories.selectDeleted(externalFiles.listAbsentLocations(locations)));
+          new TreeSet<>(
+              directories.selectDeleted(
+                  externalFiles.listAbsentLocations(locations), Set.copyOf(locations)));
       obsolete.addAll(LinkHistory.findLinksToLiveFiles(snapshot, range.tableId(), locations));
       for (String location : obsolete) {
         deleted.add(new ResidualCopy(ResidualCopy.Kind.ADOPTED_FILE, location));

@@ -191,8 +191,8 @@ public final class BucketSlices {
     return IntStream.range(0, layout.getBucketCount())
         .allMatch(
             bucket ->
-                nodes.takesTasks(layout.getOwner(0, bucket))
-                    || (sliced.hasSecondCopies && nodes.takesTasks(layout.getOwner(1, bucket))));
+                layout.isUsable(0, bucket, nodes)
+                    || (sliced.hasSecondCopies && layout.isUsable(1, bucket, nodes)));
   }
 
   private synchronized @Nullable SliceLayout findLayout(LayoutKey key) {
@@ -201,14 +201,14 @@ public final class BucketSlices {
   }
 
   /**
-   * Returns null if too many other layouts are in use. A new roster starts without slices, and a
+   * Returns null if too many other layouts are in use. A new layout starts without slices, and a
    * skewed key is measured again once its demand has expired.
    */
   private synchronized @Nullable SliceLoader findLoader(LayoutKey key, Roster roster) {
     SliceLoader loader = loaders.get(key);
     long nowNanos = scheduler.getClock().getNanos();
     if (loader != null
-        && loader.layout.rosterVersion >= roster.version()
+        && loader.layout.isCurrent(roster, nodes)
         && !(loader.layout.isTooSkewed() && loader.layout.demand.hasExpired(nowNanos))) {
       return loader;
     }

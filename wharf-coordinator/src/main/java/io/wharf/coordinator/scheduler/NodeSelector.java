@@ -108,12 +108,6 @@ final class NodeSelector {
     return worker == null ? node.equals(coordinator) : worker.isAvailable() && !worker.isSlow();
   }
 
-  /** Returns whether {@code node} is a worker that takes new tasks, even if it is slow. */
-  boolean takesTasks(NodeAddress node) {
-    WorkerState worker = membership.findWorker(node);
-    return worker != null && worker.isAvailable();
-  }
-
   /** Returns whether {@code task} is a scan on a node that does not hold its first file. */
   boolean isNonLocal(Task task) {
     Long placementId = task.findPlacementId();

@@ -4,22 +4,27 @@ import io.wharf.exec.cache.DataCache;
 import io.wharf.exec.scan.ScanStatistics;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.rpc.Roster;
+import io.wharf.rpc.WorkerState;
 import io.wharf.schema.Field;
+import io.wharf.sql.collection.Lists;
 import io.wharf.storage.file.DeletionVector;
 import io.wharf.storage.file.FileVersion;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The files of one table whose bucket slices by one key this coordinator has had the workers of one
  * roster load. There is a bucket for each worker. Thread-safe, with one thread that records loads.
  *
- * <p>Invariant: it is a hint. A task fetches whatever its node lacks.
+ * <p>Invariant: it is a hint. A task fetches whatever its node lacks. The records hold for the
+ * processes of that roster which no load has skipped.
  */
 final class SliceLayout {
   static final int COPY_COUNT = 2;
@@ -71,8 +76,13 @@ final class SliceLayout {
   final long tableId;
   final Field key;
   final SliceDemand demand;
-  final long rosterVersion;
-  private final List<NodeAddress> workers;
+  private final long rosterVersion;
+  private final List<Roster.Entry> workers;
+
+  /** The distance in {@link #workers} from the first owner of a bucket to its second. */
+  private final int secondOwnerOffset;
+
+  private final Set<NodeAddress> skippedOwners = ConcurrentHashMap.newKeySet();
 
   /** By copy and file id. */
   private final List<Map<Long, LoadRecord>> records =
@@ -90,16 +100,100 @@ final class SliceLayout {
     this.key = key;
     this.demand = demand;
     this.rosterVersion = roster.version();
-    this.workers = roster.listAddresses();
+    this.workers = roster.workers();
+    this.secondOwnerOffset = chooseSecondOwnerOffset(workers);
+  }
+
+  /**
+   * Puts the second copies into other zones. About half of the roster away, they are also in
+   * another row of the {@link WorkerGrid}, and so have another relay.
+   */
+  private static int chooseSecondOwnerOffset(List<Roster.Entry> workers) {
+    int count = workers.size();
+    return IntStream.rangeClosed(Math.ceilDiv(count, 4), count / 2)
+        .boxed()
+        .min(
+            Comparator.<Integer>comparingLong(
+                    offset ->
+                        IntStream.range(0, count)
+                            .filter(
+                                i -> workers.get(i).mayFailWith(workers.get((i + offset) % count)))
+                            .count())
+                .thenComparing(Comparator.reverseOrder()))
+        .orElse(0);
   }
 
   int getBucketCount() {
     return workers.size();
   }
 
-  /** A second copy is in another row of the {@link WorkerGrid}, and so has another relay. */
   NodeAddress getOwner(int copy, int bucket) {
-    return workers.get((bucket + copy * (workers.size() / 2)) % workers.size());
+    return getOwnerProcess(copy, bucket).address();
+  }
+
+  private Roster.Entry getOwnerProcess(int copy, int bucket) {
+    return workers.get((bucket + copy * secondOwnerOffset) % workers.size());
+  }
+
+  /** Returns whether that owner takes tasks, and has what the records say. */
+  boolean isUsable(int copy, int bucket, NodeSelector nodes) {
+    Roster.Entry process = getOwnerProcess(copy, bucket);
+    WorkerState worker = nodes.findWorker(process.address());
+    return worker != null
+        && worker.isAvailable()
+        && worker.getProcess().equals(process)
+        && !isSkipped(copy, bucket);
+  }
+
+  boolean isSkipped(int copy, int bucket) {
+    return skippedOwners.contains(getOwner(copy, bucket));
+  }
+
+  boolean hasSkippedOwners() {
+    return !skippedOwners.isEmpty();
+  }
+
+  /** Excludes the first owner of {@code bucket} from all further loads and queries. */
+  void skipOwner(int bucket) {
+    skippedOwners.add(getOwner(0, bucket));
+  }
+
+  boolean hasLoaded() {
+    return sample != null;
+  }
+
+  /**
+   * Returns whether this layout stays in use under {@code roster}. One that has lost owners serves
+   * from its second copies until all workers can load a successor.
+   */
+  boolean isCurrent(Roster roster, NodeSelector nodes) {
+    if (rosterVersion >= roster.version() && !hasSkippedOwners()) {
+      return true;
+    }
+    return hasLoaded()
+        && roster.listAddresses().equals(Lists.mapAll(workers, Roster.Entry::address))
+        && !roster.workers().stream().allMatch(process -> mayLoad(process, nodes));
+  }
+
+  /** Returns whether the first owner of {@code bucket} can take part in a load. */
+  boolean mayLoad(int bucket, NodeSelector nodes) {
+    return mayLoad(getOwnerProcess(0, bucket), nodes);
+  }
+
+  /** A joining worker is loading its shards, and every query of slices would wait for it. */
+  private static boolean mayLoad(Roster.Entry process, NodeSelector nodes) {
+    WorkerState worker = nodes.findWorker(process.address());
+    return worker != null
+        && worker.getProcess().equals(process)
+        && worker.isAvailable()
+        && !nodes.getRouter().isJoining(worker);
+  }
+
+  /** Returns whether the first owner of {@code bucket} has been silent since {@code nanos}. */
+  boolean isOwnerLost(int bucket, NodeSelector nodes, long nanos) {
+    Roster.Entry process = getOwnerProcess(0, bucket);
+    WorkerState worker = nodes.findWorker(process.address());
+    return worker == null || !worker.getProcess().equals(process) || !worker.wasAliveAfter(nanos);
   }
 
   /** Returns null unless that copy of the slices of {@code version} has all {@code fields}. */

@@ -101,8 +101,10 @@ final class SliceLoadPlanner {
    * Returns null if the chosen files are all loaded. The layout forgets the other files.
    *
    * @param budgetFraction the part of the workers' budget that other layouts leave
+   * @param lacksOwners whether queries can read only the files that have second copies
    */
-  @Nullable Load planLoad(List<FileVersion> tableFiles, double budgetFraction) {
+  @Nullable Load planLoad(
+      List<FileVersion> tableFiles, double budgetFraction, boolean lacksOwners) {
     double totalCapacity = computeRowCapacity(layout, fields.size(), cacheBytes, nowNanos);
     double capacity = budgetFraction * totalCapacity;
     List<RankedFile> ranked = rankFiles(tableFiles);
@@ -125,8 +127,8 @@ final class SliceLoadPlanner {
         return second;
       }
     }
-    load = load != null ? load : selectBatch(1, copied, false);
-    return load != null || !prefetches ? load : selectBatch(0, chosen, false);
+    load = load != null ? load : selectBatch(1, copied, lacksOwners);
+    return load != null || !prefetches || lacksOwners ? load : selectBatch(0, chosen, false);
   }
 
   private boolean hasStaleSecondCopy(RankedFile file) {

@@ -8,8 +8,6 @@ import io.wharf.exec.morsel.Priority;
 import io.wharf.exec.scan.ScanService;
 import io.wharf.exec.scan.ScanStatistics;
 import io.wharf.protocol.task.StatementContext;
-import io.wharf.rpc.NodeAddress;
-import io.wharf.rpc.WorkerState;
 import io.wharf.schema.Bucketing;
 import io.wharf.schema.Field;
 import io.wharf.sql.plan.EvaluationContext;
@@ -43,6 +41,9 @@ final class SliceLoader {
 
   private static final long MIN_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long MAX_BACKOFF_NANOS = TimeUnit.MINUTES.toNanos(10);
+
+  /** Loads wait this long for a silent owner, because its return then costs a new layout. */
+  private static final long OWNER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private static final int MIN_LOGGED_SLICE_COUNT = 1000;
 
@@ -124,19 +125,25 @@ final class SliceLoader {
     Set<Field> fields = layout.demand.getHotFields();
     NodeSelector nodes = scheduler.getNodes();
     long startNanos = scheduler.getClock().getNanos();
+    List<Integer> absentBuckets =
+        IntStream.range(0, layout.getBucketCount())
+            .filter(bucket -> layout.isSkipped(0, bucket) || !layout.mayLoad(bucket, nodes))
+            .boxed()
+            .toList();
     if (!fields.contains(layout.key)
         || layout.isTooSkewed()
-        || !IntStream.range(0, layout.getBucketCount())
-            .allMatch(bucket -> mayLoad(layout.getOwner(0, bucket)))) {
+        || !absentBuckets.stream().allMatch(bucket -> maySkipOwner(bucket, startNanos))) {
       return false;
     }
     SliceLoadPlanner.Load load =
         new SliceLoadPlanner(
                 layout, fields, nodes.getRouter(), scheduler.getMinWorkerCacheBytes(), startNanos)
-            .planLoad(table.table().getFiles(), budgetFraction.getAsDouble());
+            .planLoad(
+                table.table().getFiles(), budgetFraction.getAsDouble(), !absentBuckets.isEmpty());
     if (load == null) {
       return false;
     }
+    absentBuckets.forEach(layout::skipOwner);
     SlicedFiles files = new SlicedFiles(layout, load.files(), fields, load.copy(), startNanos);
     StatementContext context =
         scheduler.createContext(
@@ -147,7 +154,9 @@ final class SliceLoader {
     List<ScanStatistics> statistics =
         scheduler.loadSlices(
             createFragment(fields), files, context, new Cancellation(Duration.ZERO));
-    layout.recordSizes(fields, files.rowCount, statistics);
+    if (absentBuckets.isEmpty()) {
+      layout.recordSizes(fields, files.rowCount, statistics);
+    }
     layout.addRecords(load.copy(), load.files(), fields, startNanos);
     long fetchedCount = statistics.stream().mapToLong(ScanStatistics::fetchedSliceCount).sum();
     LOGGER
@@ -163,11 +172,13 @@ final class SliceLoader {
     return true;
   }
 
-  /** A joining worker is loading its shards, and every query of slices would wait for it. */
-  private boolean mayLoad(NodeAddress owner) {
+  /** Loads go on without the first owner of {@code bucket} only while the second can serve it. */
+  private boolean maySkipOwner(int bucket, long nowNanos) {
     NodeSelector nodes = scheduler.getNodes();
-    WorkerState worker = nodes.findWorker(owner);
-    return worker != null && worker.isAvailable() && !nodes.getRouter().isJoining(worker);
+    return layout.hasLoaded()
+        && layout.isUsable(1, bucket, nodes)
+        && (layout.isSkipped(0, bucket)
+            || layout.isOwnerLost(bucket, nodes, nowNanos - OWNER_TIMEOUT_NANOS));
   }
 
   /** The order of the fields is the same on all coordinators, so that holders share their pages. */

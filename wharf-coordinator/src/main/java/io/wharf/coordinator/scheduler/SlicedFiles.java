@@ -14,7 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -135,15 +135,27 @@ final class SlicedFiles {
 
   /** Returns whether each bucket of {@code task} has a copy on a worker that is not excluded. */
   boolean hasCopies(Task task, NodeSelector nodes, Set<NodeAddress> excluded) {
-    Predicate<NodeAddress> isUsable = node -> !excluded.contains(node) && nodes.takesTasks(node);
     List<Integer> buckets = task.getAssignment().tableBuckets();
     // A task without a list of buckets has all of them.
     return !buckets.isEmpty()
         && buckets.stream()
             .allMatch(
                 bucket ->
-                    isUsable.test(layout.getOwner(0, bucket))
-                        || (hasSecondCopies && isUsable.test(layout.getOwner(1, bucket))));
+                    isUsable(0, bucket, nodes, excluded)
+                        || (hasSecondCopies && isUsable(1, bucket, nodes, excluded)));
+  }
+
+  private boolean isUsable(int copy, int bucket, NodeSelector nodes, Set<NodeAddress> excluded) {
+    return !excluded.contains(layout.getOwner(copy, bucket))
+        && layout.isUsable(copy, bucket, nodes);
+  }
+
+  /** Returns the buckets that the stage reads. A load omits those of skipped owners. */
+  List<Integer> listBuckets() {
+    return IntStream.range(0, layout.getBucketCount())
+        .filter(bucket -> !isLoad() || !layout.isSkipped(loadedCopy, bucket))
+        .boxed()
+        .toList();
   }
 
   long estimateRowCount(List<Integer> buckets) {
@@ -179,7 +191,7 @@ final class SlicedFiles {
   private @Nullable NodeAddress chooseNode(
       int bucket, NodeSelector nodes, Set<NodeAddress> excluded) {
     NodeAddress first = layout.getOwner(Math.max(0, loadedCopy), bucket);
-    boolean isFirstUsable = !excluded.contains(first) && nodes.takesTasks(first);
+    boolean isFirstUsable = isUsable(Math.max(0, loadedCopy), bucket, nodes, excluded);
     if (isLoad()) {
       if (!isFirstUsable) {
         throw WharfException.format(
@@ -190,9 +202,8 @@ final class SlicedFiles {
     if (isFirstUsable) {
       return first;
     }
-    NodeAddress second = layout.getOwner(1, bucket);
-    if (!excluded.contains(second) && nodes.takesTasks(second)) {
-      return second;
+    if (isUsable(1, bucket, nodes, excluded)) {
+      return layout.getOwner(1, bucket);
     }
     WorkerState substitute = nodes.getRouter().findSubstitute(bucket, excluded);
     return substitute == null ? null : substitute.getAddress();

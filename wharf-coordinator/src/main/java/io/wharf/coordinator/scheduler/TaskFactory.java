@@ -24,7 +24,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -276,7 +275,7 @@ final class TaskFactory {
     SplitAssignment whole =
         SplitAssignment.createWhole(scheduler.getNodes().getCoordinator(), files, 1, null);
     if (stage.slicedFiles != null) {
-      List<Integer> buckets = IntStream.range(0, stage.getTableBucketCount()).boxed().toList();
+      List<Integer> buckets = stage.slicedFiles.listBuckets();
       return scheduler
           .getNodes()
           .moveAssignment(stage, whole.withTableBuckets(buckets, files), Set.of());

@@ -233,6 +233,23 @@ class BucketSliceTest {
   }
 
   @Test
+  void followsLargeChangesWhileOwnersAreLost() throws IOException {
+    IntStream.range(0, WORKER_COUNT)
+        .mapToObj(index -> "worker-" + index)
+        .sorted(Comparator.comparing(cluster::getAddress))
+        .limit(WORKER_COUNT / 3)
+        .forEach(cluster::killNode);
+
+    client.execute(
+        "DELETE FROM t WHERE id % 9 = 1", "INSERT INTO t " + selectRows(500_001, 540_000));
+    assertSlicedAnswers(client);
+
+    cluster.restartNodes();
+    client.execute("DELETE FROM t WHERE id % 9 = 2");
+    assertSlicedAnswers(client);
+  }
+
+  @Test
   void answersExactlyWhileOwnersAndHoldersAreKilled() throws IOException {
     for (int index = 0; index < WORKER_COUNT; index += 9) {
       // The workers are loading these deleted rows from the holders when one is killed.

@@ -11,4 +11,4 @@ A rebuild with `LIKE ... INCLUDING ALL` lost `erase_domain = ''`, so the next lo
 
 **Cost.** Such a MERGE into an existing table needs an option once, as an INSERT does.
 
-**Test.** `KeyCopyTest.mergeOfEquatedKeyJoins`, `firstWriteOfComputedKeySendsNotice` and `rebuildWithAllOptionsStaysOutside`.
+**Test.** `KeyCopyTest.mergeOfEquatedKeyJoins`, `firstWriteWithoutKeySendsNotice` and `rebuildWithAllOptionsStaysOutside`.

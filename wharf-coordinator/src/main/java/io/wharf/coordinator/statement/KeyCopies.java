@@ -22,15 +22,16 @@ import io.wharf.table.model.Securable;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /**
  * Follows the keys of the erase domains' members into other tables.
  *
- * <p>Invariant: a permanent table that a statement gives such keys unchanged is committed only as a
- * member, or with {@code erase_domain = ''}. It joins by itself only through a column whose every
- * value came from a member.
+ * <p>Invariant: a permanent table that a statement gives such keys, or values computed from them,
+ * is committed only as a member, or with {@code erase_domain = ''}. It joins by itself only through
+ * a column whose every value came unchanged from a member.
  */
 final class KeyCopies {
   private KeyCopies() {}
@@ -139,11 +140,15 @@ final class KeyCopies {
       return;
     }
     TableDefinition table = tables.getFirst();
+    Map<Integer, Set<String>> origins = CopiedKeys.getOrigins(table);
     throw WharfException.format(
         SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-        "table \"%s\" would get the keys of an erase domain in %s, but its membership is ambiguous: its owner must set the options erase_key and erase_domain, or erase_domain = '' for a copy that no erasure reaches",
+        "table \"%s\" would get %s of an erase domain in %s, but its membership is ambiguous: its owner must set the options erase_key and erase_domain, or erase_domain = '' for a copy that no erasure reaches",
         table.name(),
-        CopiedKeys.getOrigins(table).keySet().stream()
+        origins.values().stream().anyMatch(CopiedKeys::hasUnchangedKeys)
+            ? "the keys"
+            : "values computed from the keys",
+        origins.keySet().stream()
             .map(fieldId -> "column \"" + table.getField(fieldId).name() + "\"")
             .collect(Collectors.joining(" and ")));
   }

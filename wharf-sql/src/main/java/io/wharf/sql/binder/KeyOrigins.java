@@ -5,6 +5,9 @@ import io.wharf.schema.EraseDomains;
 import io.wharf.schema.Field;
 import io.wharf.schema.TableDefinition;
 import io.wharf.sql.collection.Lists;
+import io.wharf.sql.function.AggregateFunction;
+import io.wharf.sql.function.ScalarFunction;
+import io.wharf.sql.plan.AggregateCall;
 import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
@@ -13,6 +16,8 @@ import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
 import io.wharf.sql.plan.ScanVersion;
 import io.wharf.sql.plan.Variable;
+import io.wharf.sql.plan.WindowCall;
+import io.wharf.type.Type;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -22,10 +27,17 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Finds the columns of a query that hold the unchanged erase keys of a domain's members. */
+/**
+ * Finds the columns of a query that hold the erase keys of a domain's members, or values computed
+ * from them.
+ */
 final class KeyOrigins {
   /** The origin of a value that is not such a key. No domain has this name. */
   static final String OTHER = "";
+
+  /** Each result of these functions stands for many keys. */
+  private static final Set<ScalarFunction> GROUPING_FUNCTIONS =
+      Set.of(ScalarFunction.MODULO, ScalarFunction.LENGTH, ScalarFunction.OCTET_LENGTH);
 
   /** The changes of the WITH clause, whose RETURNING rows are external inputs. */
   private final Map<String, Modification> partsBySourceName;
@@ -57,7 +69,7 @@ final class KeyOrigins {
           Integer.MAX_VALUE);
     }
 
-    /** Returns the origins of the columns that may hold a member's keys. */
+    /** Returns the origins of the columns that may hold a member's keys, or computed ones. */
     Map<Integer, Set<String>> selectKeyFields() {
       Map<Integer, Set<String>> origins = new HashMap<>(originsByFieldId);
       origins.values().removeIf(names -> names.stream().allMatch(OTHER::equals));
@@ -90,7 +102,7 @@ final class KeyOrigins {
     ColumnOrigins copies =
         new KeyOrigins(plan, partsBySourceName, target, catalog, false)
             .collectColumns(fields, values);
-    return copies.selectKeyFields().isEmpty()
+    return copies.originsByFieldId().values().stream().noneMatch(CopiedKeys::hasUnchangedKeys)
         ? new KeyOrigins(plan, partsBySourceName, target, catalog, true)
             .collectColumns(fields, values)
         : copies;
@@ -123,15 +135,19 @@ final class KeyOrigins {
 
   /**
    * Returns the names of the domains that the values of {@code expression} come from, and {@link
-   * #OTHER}.
+   * #OTHER}. A computed value has that, and a {@link CopiedKeys#toComputedOrigin}.
    */
   private Set<String> collectOrigins(Expression expression) {
     if (expression instanceof Variable variable) {
       return originsByVariable.getOrDefault(variable, Set.of(OTHER));
     }
-    if (expression instanceof Expression.Cast cast
-        && (keepsValues(cast) || collectOrigins(cast.operand()).isEmpty())) {
-      return collectOrigins(cast.operand());
+    if (expression instanceof Expression.Cast cast) {
+      Set<String> origins = collectOrigins(cast.operand());
+      return keepsValues(cast) || origins.isEmpty() ? origins : deriveOrigins(origins, cast);
+    }
+    if (expression instanceof Expression.Call call
+        && !GROUPING_FUNCTIONS.contains(call.function())) {
+      return deriveOrigins(mergeOrigins(call.arguments().stream()), call);
     }
     if (expression instanceof Expression.Coalesce coalesce) {
       return mergeOrigins(coalesce.operands().stream());
@@ -152,13 +168,21 @@ final class KeyOrigins {
         : Set.of(OTHER);
   }
 
+  /** Returns the origins of {@code result}, which is computed from values with {@code inputs}. */
+  private static Set<String> deriveOrigins(Set<String> inputs, Expression result) {
+    return result.type().equals(Type.BOOLEAN)
+        ? Set.of(OTHER)
+        : Stream.concat(Stream.of(OTHER), inputs.stream().map(CopiedKeys::toComputedOrigin))
+            .collect(Collectors.toSet());
+  }
+
   /** An explicit cast to {@code varchar(n)} truncates. */
   private static boolean keepsValues(Expression.Cast cast) {
     return EraseDomains.areCompatible(cast.operand().type(), cast.type())
         && !(cast.explicit() && cast.type().isString() && cast.type().precision() > 0);
   }
 
-  private Set<String> mergeOrigins(Stream<Expression> expressions) {
+  private Set<String> mergeOrigins(Stream<? extends Expression> expressions) {
     return expressions
         .flatMap(expression -> collectOrigins(expression).stream())
         .collect(Collectors.toSet());
@@ -201,7 +225,28 @@ final class KeyOrigins {
       addRows(values.rows(), node.outputs());
     } else if (node instanceof PlanNode.Expand expand) {
       addRows(expand.projections(), node.outputs());
+    } else if (node instanceof PlanNode.Aggregate aggregate) {
+      aggregate.calls().forEach(this::addAggregate);
+    } else if (node instanceof PlanNode.Window window) {
+      for (WindowCall call : window.calls()) {
+        switch (call) {
+          case WindowCall.Builtin builtin -> addResult(call.output(), builtin.arguments());
+          case WindowCall.Aggregated(AggregateCall inner, _) -> addAggregate(inner);
+        }
+      }
     }
+  }
+
+  /** A count or a sum names no customer. */
+  private void addAggregate(AggregateCall call) {
+    if (call.function().selectsValue() || call.function() == AggregateFunction.STRING_AGG) {
+      addResult(call.output(), call.arguments().subList(0, 1));
+    }
+  }
+
+  /** A key from another row counts as computed, since its erasure may not concern this row. */
+  private void addResult(Variable output, List<Variable> arguments) {
+    originsByVariable.put(output, deriveOrigins(mergeOrigins(arguments.stream()), output));
   }
 
   private void addEqualities(Expression condition) {
@@ -222,12 +267,35 @@ final class KeyOrigins {
   private void copyOrigins(Expression source, Expression destination) {
     if (destination instanceof Expression.Cast cast && keepsValues(cast)) {
       copyOrigins(source, cast.operand());
-    } else if (destination instanceof Variable variable
-        && collectOrigins(variable).equals(Set.of(OTHER))
-        && !collectOrigins(source).contains(OTHER)
-        && EraseDomains.areCompatible(source.type(), variable.type())) {
-      originsByVariable.put(variable, collectOrigins(source));
+      return;
     }
+    Set<String> origins = collectOrigins(source);
+    for (Variable variable : Expressions.collectVariables(destination)) {
+      Set<String> known = collectOrigins(variable);
+      if (known.isEmpty() || CopiedKeys.hasUnchangedKeys(known)) {
+        continue;
+      }
+      if (variable.equals(destination)
+          && !origins.contains(OTHER)
+          && EraseDomains.areCompatible(source.type(), variable.type())) {
+        originsByVariable.put(variable, origins);
+      } else if (variable.equals(destination) || isConversion(destination)) {
+        Set<String> merged = new HashSet<>(known);
+        merged.addAll(deriveOrigins(origins, variable));
+        originsByVariable.put(variable, merged);
+      }
+    }
+  }
+
+  /** Returns whether {@code value} is a function of one column, as {@code lower(email)} is. */
+  private static boolean isConversion(Expression value) {
+    return Expressions.collectVariables(value).size() == 1
+        && !Expressions.containsMatch(
+            value,
+            part ->
+                part instanceof Expression.Condition
+                    || (part instanceof Expression.Call call
+                        && GROUPING_FUNCTIONS.contains(call.function())));
   }
 
   /** A past version has the membership that its table has now, or else the one that it had then. */
@@ -258,7 +326,12 @@ final class KeyOrigins {
       // A temporary table can outlive the domain of its keys.
       Set<String> names =
           origins.getOrDefault(column.field().id(), Set.of(OTHER)).stream()
-              .map(name -> name.equals(OTHER) || catalog.findDomain(name) == null ? OTHER : name)
+              .map(
+                  name ->
+                      name.equals(OTHER)
+                              || catalog.findDomain(CopiedKeys.getDomainName(name)) == null
+                          ? OTHER
+                          : name)
               .collect(Collectors.toCollection(HashSet::new));
       // The record of copied keys describes only the present rows.
       if (!EraseDomains.isMember(table) && !scan.version().equals(PlanNode.Scan.CURRENT_VERSION)) {

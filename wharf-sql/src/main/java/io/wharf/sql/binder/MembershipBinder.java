@@ -131,16 +131,30 @@ final class MembershipBinder {
     }
   }
 
-  /** Makes the table a member if its {@link CopiedKeys} name one column with one origin. */
+  /**
+   * Makes the table a member if its {@link CopiedKeys} name one column with one origin. Other
+   * columns may be computed from that domain's keys, as a surrogate key is.
+   */
   void joinIfUnambiguous(TableDefinitionBuilder builder) {
     TableDefinition table = builder.build();
     Map<Integer, Set<String>> origins = CopiedKeys.getOrigins(table);
+    List<Integer> keyFieldIds =
+        origins.keySet().stream()
+            .filter(id -> CopiedKeys.hasUnchangedKeys(origins.getOrDefault(id, Set.of())))
+            .toList();
     Field key = TableKeys.findEraseKey(table);
-    int fieldId = key == null ? origins.keySet().iterator().next() : key.id();
+    if (key == null && keyFieldIds.size() != 1) {
+      return;
+    }
+    int fieldId = key == null ? keyFieldIds.getFirst() : key.id();
     Set<String> domainNames = origins.getOrDefault(fieldId, Set.of());
     if (domainNames.size() != 1
         || domainNames.contains(KeyOrigins.OTHER)
-        || (key == null && origins.size() > 1)) {
+        || (key == null
+            && !origins.values().stream()
+                .flatMap(Set::stream)
+                .map(CopiedKeys::getDomainName)
+                .allMatch(name -> name.equals(KeyOrigins.OTHER) || domainNames.contains(name)))) {
       return;
     }
     builder.setEraseKey(List.of(fieldId));

@@ -119,7 +119,7 @@ class EraseDomainTest extends InProcessClusterTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "CREATE TABLE c AS SELECT id + 0 AS id FROM t",
+        "CREATE TABLE c AS SELECT id % 1000 AS id FROM t",
         "CREATE TABLE c AS SELECT raw.id FROM raw LEFT JOIN t USING (id)",
         "CREATE TABLE c WITH (erase_domain = '') AS TABLE t",
         "CREATE TABLE c (LIKE t INCLUDING ALL) WITH (erase_domain = ''); INSERT INTO c TABLE t",
@@ -136,7 +136,7 @@ class EraseDomainTest extends InProcessClusterTest {
       quoteCharacter = '`',
       value = {
         "CREATE TABLE c AS TABLE t # table \"c\" joined erase domain \"$d\" as the copy of a member, which removed 0 rows",
-        "CREATE TABLE c AS SELECT max(id) FROM t # table \"c\" has data of table \"t\", but is not a member of its erase domain \"$d\"",
+        "CREATE TABLE c AS SELECT count(id) FROM t # table \"c\" has data of table \"t\", but is not a member of its erase domain \"$d\"",
         "ERASE FROM DOMAIN $d WHERE VALUE = NULL # the condition names no key, so no request was recorded"
       })
   void sendsNotice(String sql, String expectedNotice) throws SQLException {

@@ -199,7 +199,7 @@ class KeyCopyTest extends InProcessClusterTest {
     createMember();
     first.execute(
         CREATE_TARGET + " WITH (unique_key = 'customer')",
-        "CREATE TABLE raw AS SELECT id, customer + 0 AS customer FROM member",
+        "CREATE TABLE raw WITH (erase_domain = '') AS TABLE member",
         statement.formatted("SELECT raw.* FROM raw JOIN member ON raw.customer = member.customer"));
 
     second.execute(formatErasure(42));
@@ -208,12 +208,99 @@ class KeyCopyTest extends InProcessClusterTest {
   }
 
   @Test
-  void firstWriteOfComputedKeySendsNotice() {
+  void firstWriteWithoutKeySendsNotice() {
     createMember();
     first.execute(CREATE_TARGET);
 
-    assertThat(first.collectNotices("INSERT INTO t SELECT id, customer + 0 FROM member"))
+    assertThat(first.collectNotices("INSERT INTO t SELECT id, customer % 2 FROM member"))
         .anyMatch(notice -> notice.contains("is not a member"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT customer::text FROM member",
+        "SELECT lower(md5(customer::text)) AS customer FROM member",
+        "SELECT CASE WHEN id > 0 THEN customer + 0 END AS customer FROM member",
+        "SELECT id, max(customer) AS customer FROM member GROUP BY id",
+        "SELECT array_agg(customer) AS customer FROM member",
+        "SELECT string_agg(customer::text, ',') AS customer FROM member",
+        "SELECT lag(customer) OVER (ORDER BY id) AS customer FROM member",
+        "SELECT jsonb_build_object('key', customer) AS customer FROM member",
+        "SELECT raw.* FROM raw JOIN member ON raw.customer = member.customer::text",
+        "SELECT raw.* FROM raw JOIN member ON raw.customer::bigint = member.customer",
+        "TABLE staged"
+      })
+  void computedKeyNeedsDecision(String query) {
+    createMember();
+    first.execute(
+        "CREATE TABLE raw AS SELECT '42' AS customer",
+        "CREATE TEMP TABLE staged AS SELECT customer::text FROM member",
+        "CREATE TABLE declined WITH (erase_domain = '') AS " + query,
+        "CREATE TABLE filled (LIKE declined)");
+
+    assertThat(first.tryExecute("CREATE TABLE t AS " + query)).isEqualTo("55000");
+    assertThat(first.tryExecute("INSERT INTO filled " + query)).isEqualTo("55000");
+
+    first.execute(
+        "BEGIN", "CREATE TABLE t AS " + query, "ALTER TABLE t SET (erase_domain = '')", "COMMIT");
+  }
+
+  @Test
+  void computedKeyJoinsByOptionAndStaysMemberInRebuilds() {
+    createMember();
+    String query = "SELECT id, max(customer) AS customer FROM member GROUP BY id";
+    first.execute("BEGIN", "CREATE TABLE t AS " + query, formatJoin("t"), "COMMIT");
+    execute(
+        "BEGIN; CREATE TABLE staged AS %s; ALTER TABLE t RENAME TO old; ALTER TABLE staged RENAME TO t; COMMIT; DROP TABLE old"
+            .formatted(query));
+
+    second.execute(formatErasure(42));
+
+    assertDurableResult("SELECT * FROM t", "2 43");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TABLE t AS %s",
+        "CREATE TEMP TABLE staged AS %s; CREATE TABLE t AS TABLE staged",
+        "CREATE TABLE t (surrogate text, customer bigint); INSERT INTO t %s"
+      })
+  void unchangedKeyJoinsBesideComputedOne(String statements) {
+    createMember();
+    execute(
+        statements.formatted(
+            "SELECT md5(customer || '-' || id) AS surrogate, customer FROM member"));
+
+    second.execute(formatErasure(42));
+
+    assertDurableResult("SELECT customer FROM t", "43");
+  }
+
+  @Test
+  void keyComputedFromOtherDomainNeedsDecision() {
+    createMember();
+    first.execute(
+        "CREATE ERASE DOMAIN %s_seller AS bigint".formatted(getSchemaName()),
+        "CREATE TABLE sellers (seller bigint) WITH (erase_key = 'seller', erase_domain = '%s_seller')"
+            .formatted(getSchemaName()));
+
+    assertThat(
+            first.tryExecute(
+                "CREATE TABLE t AS SELECT customer, seller::text FROM member, sellers"))
+        .isEqualTo("55000");
+  }
+
+  @Test
+  void statisticsOfKeysNeedNoDecision() {
+    createMember();
+
+    first.execute(
+        "CREATE TABLE t AS SELECT customer % 2 AS cohort, customer IS NULL AS is_guest, count(DISTINCT customer) AS customers, "
+            + "sum(CASE WHEN customer > 42 THEN 1 ELSE 0 END) AS recent FROM member GROUP BY 1, 2");
+
+    assertDurableResult("SELECT cohort, customers, recent FROM t ORDER BY 1", "0 1 0, 1 1 1");
   }
 
   @Test

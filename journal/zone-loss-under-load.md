@@ -53,3 +53,11 @@ TCP keepalive was rejected for the old connections, because it does not probe on
 **Tests.** `RpcNodeTest.callsRestartedPeerOnNewConnection` and `DegradedClusterTest.stalledOnlyHolderDelaysQueriesByLessThanTwoSeconds`. No test covers stealing or slice loads beside joining workers.
 
 **The target was not met in that run, and these changes have not been measured on many machines.**
+
+## Questions for many machines
+
+One machine cannot give 100 workers a core, a disk and a network each. So these need a cluster:
+
+1. When a zone loses power during the MERGE, and later returns with empty disks, does any statement on the other coordinators fail, and how slow do the dashboards and the MERGE become?
+2. How long does adopting 2 billion rows take under a unique key, beside the time without one?
+3. Does the history checker pass there with those rows loaded, including its VACUUM and its check for orphans?

@@ -98,3 +98,20 @@ SELECT x, n FROM (SELECT x, generate_series(1, 1000000000) AS n FROM (VALUES (9)
 SELECT x, n FROM (SELECT x, generate_series(1, x) AS n FROM (VALUES (100000), (3), (200000)) v(x)) s LIMIT 6 OFFSET 99999; -- rows: 100000|100000 3|1 3|2 3|3 200000|1 200000|2
 SELECT n FROM generate_series(500000, 1, -1) n ORDER BY n LIMIT 2; -- rows: 1 2
 SELECT x, n FROM (SELECT x, generate_series(1, 200000) AS n FROM (VALUES (2), (NULL), (1)) v(x)) s ORDER BY x NULLS FIRST, n LIMIT 2 OFFSET 199999; -- rows: NULL|200000 1|1
+
+
+-- case: a repeated subquery keeps the order that its windows, limits and aggregates see
+CREATE TABLE carriers (id integer, late_count float8, shipment_count integer);
+INSERT INTO carriers VALUES (1, 2, 10), (2, 7, 10), (3, 1, 10);
+SELECT nullif((WITH worst AS (SELECT id FROM carriers ORDER BY late_count / shipment_count DESC) SELECT id FROM worst LIMIT 1), 0); -- rows: 2
+SELECT nullif((SELECT id FROM (SELECT id FROM carriers ORDER BY late_count / shipment_count DESC LIMIT 2) worst LIMIT 1), 0); -- rows: 2
+SELECT nullif((WITH worst AS (SELECT id FROM carriers ORDER BY late_count / shipment_count DESC) SELECT string_agg(id::text, '') FROM worst), ''); -- rows: 213
+SELECT nullif((WITH RECURSIVE r(n) AS (SELECT '3'::text::int UNION ALL SELECT n - 1 FROM r WHERE n > 1) SELECT string_agg(n::text, '') FROM r), ''); -- rows: 321
+SELECT (WITH worst AS (SELECT id FROM (SELECT id FROM carriers WHERE shipment_count = k.n ORDER BY late_count DESC LIMIT 2) s LIMIT 1) SELECT id FROM worst WHERE EXISTS (TABLE worst)) FROM (VALUES (10)) k(n); -- rows: 2
+DELETE FROM carriers WHERE id = nullif((SELECT id FROM (SELECT id, row_number() OVER () AS n FROM (SELECT id FROM carriers ORDER BY late_count / shipment_count DESC) sorted) ranked WHERE n = 1), 0) RETURNING id; -- rows: 2
+
+-- case: an array keeps its order after a recursion or a sorted subquery, and so do the ties that a window saw
+CREATE TABLE hubs AS SELECT id FROM generate_series(1, 6) id;
+SELECT nullif((SELECT x::bigint::int FROM (SELECT unnest(ARRAY[id, 0]) AS x FROM (SELECT id FROM hubs ORDER BY id DESC) sorted) s LIMIT 1 OFFSET 2), 77); -- rows: 5
+SELECT id, (WITH w AS (SELECT string_agg(x::text, '') AS digits FROM (SELECT unnest(ARRAY[n, id]) AS x FROM (WITH RECURSIVE r(n) AS (SELECT 5 UNION ALL SELECT n - 2 FROM r WHERE n > 3) SELECT n FROM r) r) s) SELECT (SELECT digits FROM w) || (SELECT length(digits) FROM w)) FROM hubs WHERE id = 1; -- rows: 1|51314
+SELECT nullif((SELECT string_agg(x::bigint::int::text, ',') FROM (SELECT lag(x, 1, 8) OVER () AS x FROM (SELECT x FROM (VALUES (0), (5), (4), (4)) v(x) ORDER BY 1 DESC) sorted) s), ''); -- rows: 8,5,4,4

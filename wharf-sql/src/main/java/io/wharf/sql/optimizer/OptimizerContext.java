@@ -164,7 +164,7 @@ public final class OptimizerContext {
     if (PlanVariables.collectFree(plan).isEmpty()) {
       return share(plan);
     }
-    return TieBreaker.rewrite(plan);
+    return TieBreaker.rewriteInOrder(plan, getOrderContext());
   }
 
   /**

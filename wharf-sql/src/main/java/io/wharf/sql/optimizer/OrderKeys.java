@@ -124,7 +124,7 @@ final class OrderKeys {
       case PlanNode.Window window -> {
         Keyed kept = keepKeys(window, needsUnique);
         if (window.ordering().isEmpty()) {
-          yield kept;
+          yield orderTies(kept);
         }
         yield identifiesRows
             ? new Keyed(kept.plan, kept.keys, 0, kept.isUnique)
@@ -150,6 +150,28 @@ final class OrderKeys {
           PlanNode.ExchangeInput _ ->
           createUnordered(node);
     };
+  }
+
+  /** Orders the ties of a window's input as the window saw them, since its results depend on it. */
+  private Keyed orderTies(Keyed input) {
+    if (input.orderCount == 0 || (input.isUnique && input.orderCount == input.keys.size())) {
+      return input;
+    }
+    PlanNode.Window window = (PlanNode.Window) input.plan;
+    Variable number = context.allocate("row_number", Type.BIGINT);
+    List<SortKey> keys = new ArrayList<>(input.keys);
+    keys.add(input.orderCount, new SortKey(number, false, false));
+    return new Keyed(
+        new PlanNode.Window(
+            window.input(),
+            window.partitionKeys(),
+            window.ordering(),
+            window.tieBreakers(),
+            concatenate(window.calls(), List.of(Plans.createRowNumber(number))),
+            window.rankLimit()),
+        keys,
+        input.orderCount + 1,
+        input.isUnique);
   }
 
   private Keyed readSharedKeys(CteReference reference) {
@@ -184,7 +206,10 @@ final class OrderKeys {
 
   /** Without unique keys of the input, sorting by the values would interleave its rows' series. */
   private Keyed addSeriesKeys(Series series) {
-    Keyed input = keepKeys(series, true);
+    Keyed rows = addKeys(series.input(), true);
+    Keyed numbered =
+        rows.isUnique || rows.orderCount == 0 ? rows : numberDuplicates(rows, List.of());
+    Keyed input = numbered.withPlan(PlanNodes.mapChildren(series, _ -> numbered.plan));
     if (!input.isUnique) {
       return input;
     }

@@ -138,16 +138,18 @@ public final class Plans {
   /** Appends {@code row_number()} as the column {@code rowNumber}. */
   static PlanNode numberRows(
       PlanNode input, List<Variable> partitionKeys, List<SortKey> ordering, Variable rowNumber) {
-    WindowCall call =
-        new WindowCall.Builtin(
-            rowNumber, WindowFunction.ROW_NUMBER, List.of(), WindowCall.Frame.DEFAULT);
     return new Window(
         input,
         partitionKeys,
         ordering,
         /* tieBreakers= */ List.of(),
-        List.of(call),
+        List.of(createRowNumber(rowNumber)),
         /* rankLimit= */ 0);
+  }
+
+  static WindowCall createRowNumber(Variable output) {
+    return new WindowCall.Builtin(
+        output, WindowFunction.ROW_NUMBER, List.of(), WindowCall.Frame.DEFAULT);
   }
 
   static PlanNode addBarrier(PlanNode input) {

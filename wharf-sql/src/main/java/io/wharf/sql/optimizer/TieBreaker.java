@@ -1,5 +1,6 @@
 package io.wharf.sql.optimizer;
 
+import static io.wharf.sql.collection.Lists.concatenate;
 import static io.wharf.sql.collection.Lists.mapAll;
 
 import io.wharf.error.SqlState;
@@ -9,13 +10,9 @@ import io.wharf.sql.plan.AggregateCall;
 import io.wharf.sql.plan.Expression.Subquery;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.Aggregate;
-import io.wharf.sql.plan.PlanNode.Barrier;
-import io.wharf.sql.plan.PlanNode.Filter;
 import io.wharf.sql.plan.PlanNode.Limit;
-import io.wharf.sql.plan.PlanNode.Project;
 import io.wharf.sql.plan.PlanNode.Sort;
 import io.wharf.sql.plan.PlanNode.Window;
-import io.wharf.sql.plan.PlanNodes;
 import io.wharf.sql.plan.SortKey;
 import io.wharf.sql.plan.Variable;
 import io.wharf.sql.plan.VariableAllocator;
@@ -27,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Makes all copies of a plan produce the same rows, by extending each order that the plan observes
  * to every column. A correlated plan needs this, because it cannot be evaluated once and shared.
+ *
+ * <p>Invariant: the columns only follow the keys of an order that the rows already have.
  */
 public final class TieBreaker {
   private TieBreaker() {}
@@ -46,13 +45,22 @@ public final class TieBreaker {
     if (Plans.isRepeatable(plan)) {
       return subquery;
     }
-    return isApplicable(plan) && Plans.containsPartialExpression(plan)
-        ? new Subquery(
-            subquery.kind(),
-            rewriteInOrder(plan, new OrderKeys.Context(variables, Map.of())),
-            null,
-            subquery.type())
+    OrderKeys.Context context = new OrderKeys.Context(variables, Map.of());
+    return isApplicable(plan)
+            && Plans.containsPartialExpression(plan)
+            && !readsOrderedCte(plan, context)
+        ? new Subquery(subquery.kind(), rewriteInOrder(plan, context), null, subquery.type())
         : null;
+  }
+
+  /** The order of a WITH query has keys only after {@link CteResolver}. */
+  private static boolean readsOrderedCte(PlanNode root, OrderKeys.Context context) {
+    return PlanVariables.containsMatch(
+        root,
+        node ->
+            node instanceof PlanNode.CteReference reference
+                && (reference.plan() instanceof PlanNode.Recursion
+                    || !OrderKeys.derive(reference.plan(), true, context).keys().isEmpty()));
   }
 
   static boolean isApplicable(PlanNode root) {
@@ -70,28 +78,21 @@ public final class TieBreaker {
         || call.function() == AggregateFunction.FIRST_ELEMENT;
   }
 
-  /** Like {@link #rewrite}, for a plan that {@link OrderEnforcer} has not seen. */
+  /** Throws 0A000 if no order would make the copies of {@code plan} agree. */
   static PlanNode rewriteInOrder(PlanNode plan, OrderKeys.Context context) {
     return rewrite(new OrderEnforcer(context, /* sortsStreams= */ true).rewrite(plan));
   }
 
-  /** Throws 0A000 if no order would make the copies of {@code original} agree. */
-  static PlanNode rewrite(PlanNode original) {
+  private static PlanNode rewrite(PlanNode original) {
     if (Plans.hasExpression(original, ExpressionAnalysis::isVolatile)) {
       throw createRefusal("a volatile function");
     }
     return switch (PlanVariables.mapSubplans(original, TieBreaker::rewrite)) {
       case Sort(var input, var keys) -> new Sort(input, extendOrdering(keys, input.outputs()));
-      case Limit(var input, var count, var offset) when !isOrdered(input) ->
+      case Limit(var input, var count, var offset)
+          when OrderedPlan.exposeKeys(input).keys().isEmpty() ->
           new Limit(sortByAllColumns(input), count, offset);
-      case Window(var input, var keys, var ordering, var tieBreakers, var calls, var rankLimit) ->
-          new Window(
-              input,
-              keys,
-              ordering,
-              extendOrdering(tieBreakers, input.outputs()),
-              calls,
-              rankLimit);
+      case Window window -> rewriteWindow(window);
       case Aggregate(var input, var keys, var calls, var step) -> {
         OrderedPlan ordered = OrderedPlan.exposeKeys(input);
         yield new Aggregate(
@@ -101,33 +102,27 @@ public final class TieBreaker {
     };
   }
 
-  private static boolean isOrdered(PlanNode node) {
-    return switch (node) {
-      case Sort _ -> true;
-      case Project _, Filter _, Barrier _ -> isOrdered(PlanNodes.getChildren(node).getFirst());
-      case PlanNode.Scan _,
-          PlanNode.ExternalInput _,
-          PlanNode.Values _,
-          PlanNode.Series _,
-          Aggregate _,
-          PlanNode.TopKeys _,
-          PlanNode.Recursion _,
-          PlanNode.WorkingTable _,
-          PlanNode.Expand _,
-          PlanNode.Join _,
-          Limit _,
-          Window _,
-          PlanNode.UnionAll _,
-          PlanNode.CteReference _,
-          PlanNode.ExchangeInput _ ->
-          false;
-    };
+  private static PlanNode rewriteWindow(Window window) {
+    OrderedPlan input =
+        window.ordering().isEmpty()
+            ? OrderedPlan.exposeKeys(window.input())
+            : new OrderedPlan(window.input(), List.of());
+    return Plans.selectColumns(
+        new Window(
+            input.plan(),
+            window.partitionKeys(),
+            window.ordering(),
+            extendOrdering(
+                concatenate(input.keys(), window.tieBreakers()), window.input().outputs()),
+            window.calls(),
+            window.rankLimit()),
+        window.outputs());
   }
 
   private static PlanNode sortByAllColumns(PlanNode input) {
     return input.outputs().isEmpty()
         ? input
-        : new Sort(input, extendOrdering(Plans.findOrdering(input), input.outputs()));
+        : new Sort(input, extendOrdering(List.of(), input.outputs()));
   }
 
   private static AggregateCall rewriteCall(AggregateCall call, List<SortKey> inputOrder) {

@@ -6,6 +6,7 @@ import io.wharf.coordinator.commit.CommitService;
 import io.wharf.storage.ObjectStore;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
+import io.wharf.table.gc.LeaseTime;
 import io.wharf.table.model.ErasureBatch;
 import java.io.IOException;
 import java.time.Duration;
@@ -74,23 +75,23 @@ final class PublicationService {
         if (table == null) {
           return null;
         }
-        long nowMillis = System.currentTimeMillis();
+        LeaseTime now = commits.getMaintenance().readLeaseTime();
         // Older metadata holds bounds of erased rows, so a purge starts a new series.
         long purgeSequence = getPurgeSequence(snapshot, tableId);
         if (publisher == null
-            || !publisher.isUsable(table, nowMillis)
+            || !publisher.isUsable(table, now)
             || slot.purgeSequence != purgeSequence) {
           slot.purgeSequence = purgeSequence;
           publisher = new Publisher(store, storeLocation, tableId, executor);
         }
         // A collector that raised the watermark past the snapshot may not have seen the new lease.
-        if (publisher.renewLease(table, snapshot.getSequence(), nowMillis)
+        if (publisher.renewLease(table, snapshot.getSequence(), now)
             && commits.getFreshSnapshot().getWatermark(tableId).snapshotSequence()
                 > snapshot.getSequence()) {
           publisher = null;
           continue;
         }
-        Publisher.Publication publication = publisher.publish(snapshot, table, nowMillis);
+        Publisher.Publication publication = publisher.publish(snapshot, table, now);
         slot.publisher = publisher;
         return publication;
       }

@@ -12,6 +12,7 @@ import io.wharf.storage.file.DataFile;
 import io.wharf.storage.file.FileVersion;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
+import io.wharf.table.gc.LeaseTime;
 import io.wharf.table.gc.PublicationLease;
 import io.wharf.table.model.ErasureBatch;
 import java.io.IOException;
@@ -66,7 +67,7 @@ final class Publisher {
       @Nullable String pyIcebergRefusal,
       @Nullable String otherReaderRefusal) {}
 
-  private record ReplacedObjects(long deletionMillis, List<String> names) {}
+  private record ReplacedObjects(LeaseTime deletionTime, List<String> names) {}
 
   private final UUID seriesId = UUID.randomUUID();
   private final SeriesDirectory directory;
@@ -77,7 +78,7 @@ final class Publisher {
   private final InlineFileCopies inlineCopies = new InlineFileCopies();
   private final UuidBoundCheck uuidBounds = new UuidBoundCheck();
   private List<String> rootNames = List.of();
-  private long leaseExpiryMillis;
+  private LeaseTime leaseExpiry = LeaseTime.ZERO;
 
   /** The last ERASE whose rows were still in the published files, or 0. */
   private long publishedEraseSequence;
@@ -96,8 +97,9 @@ final class Publisher {
   }
 
   /** Returns false once the lease is so near its expiry that a collector may remove the series. */
-  boolean isUsable(TableState table, long nowMillis) {
-    return nowMillis + getRetentionMillis(table) / RENEWALS_PER_RETENTION < leaseExpiryMillis;
+  boolean isUsable(TableState table, LeaseTime now) {
+    return leaseExpiry.hasReached(
+        now.addMillis(getRetentionMillis(table) / RENEWALS_PER_RETENTION + 1));
   }
 
   /** Other engines rely on a file's partition, on required columns and on its own statistics. */
@@ -116,14 +118,14 @@ final class Publisher {
   }
 
   /** Writes a lease unless the last one covers the retention, and returns whether it did. */
-  boolean renewLease(TableState table, long sequence, long nowMillis) throws IOException {
+  boolean renewLease(TableState table, long sequence, LeaseTime now) throws IOException {
     long retentionMillis = getRetentionMillis(table);
-    if (nowMillis + retentionMillis <= leaseExpiryMillis) {
+    if (leaseExpiry.hasReached(now.addMillis(retentionMillis))) {
       return false;
     }
-    leaseExpiryMillis = nowMillis + retentionMillis + retentionMillis / RENEWALS_PER_RETENTION;
+    leaseExpiry = now.addMillis(retentionMillis + retentionMillis / RENEWALS_PER_RETENTION);
     directory.storeObject(
-        new PublicationLease(table.getDefinition().id(), sequence, leaseExpiryMillis, seriesId)
+        new PublicationLease(table.getDefinition().id(), sequence, leaseExpiry, seriesId)
             .getObjectName(),
         new byte[0]);
     return true;
@@ -131,8 +133,9 @@ final class Publisher {
 
   @SuppressWarnings(
       "ReferenceEquality") // Snapshots share the state of a table that did not change.
-  Publication publish(Snapshot snapshot, TableState table, long nowMillis) throws IOException {
-    while (!replacedObjects.isEmpty() && replacedObjects.getFirst().deletionMillis() < nowMillis) {
+  Publication publish(Snapshot snapshot, TableState table, LeaseTime now) throws IOException {
+    while (!replacedObjects.isEmpty()
+        && now.hasReached(replacedObjects.getFirst().deletionTime())) {
       for (String name : replacedObjects.removeFirst().names()) {
         directory.store().delete(name);
       }
@@ -171,7 +174,7 @@ final class Publisher {
             encoder,
             executor));
     replacedObjects.addLast(
-        new ReplacedObjects(nowMillis + getRetentionMillis(table), replacedNames));
+        new ReplacedObjects(now.addMillis(getRetentionMillis(table) + 1), replacedNames));
     List<ManifestEncoder.StoredManifest> manifests = new ArrayList<>(dataManifests.listManifests());
     manifests.addAll(deleteManifests.listManifests());
     String listName = encoder.writeManifestList(manifests);

@@ -5,6 +5,7 @@ import io.wharf.table.commit.CommitRequest;
 import io.wharf.table.gc.CollectionReport;
 import io.wharf.table.gc.GarbageCollector;
 import io.wharf.table.gc.LateObjectSweeper;
+import io.wharf.table.gc.LeaseTime;
 import io.wharf.table.idempotency.KeyArchiver;
 import io.wharf.table.log.Checkpointer;
 import io.wharf.table.log.CommitLog;
@@ -114,6 +115,10 @@ public final class LogMaintenance {
 
   public LateObjectSweeper createSweeper() {
     return new LateObjectSweeper(log, summaries);
+  }
+
+  public LeaseTime readLeaseTime() {
+    return LeaseTime.read(log);
   }
 
   /** Logs an entry without changes, which {@link CommitService#commit} would skip. */

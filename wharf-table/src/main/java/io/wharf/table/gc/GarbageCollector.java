@@ -150,7 +150,7 @@ public final class GarbageCollector {
     List<ObjectStore.ObjectInfo> garbage =
         new ArrayList<>(
             candidates.listUnreachable(summaries, log::loadSnapshot, tailSequence, dryRun));
-    Publications.adjustGarbage(environment, scopes, watermarked, garbage);
+    Publications.adjustGarbage(log, scopes, watermarked, garbage);
     return garbage;
   }
 
@@ -173,7 +173,7 @@ public final class GarbageCollector {
       garbage.addAll(findExpiredObjects(progress.getCollectedSequence(), watermarked));
       expireLog(horizon, true);
     }
-    Publications.adjustGarbage(environment, List.of(OptionalLong.empty()), watermarked, garbage);
+    Publications.adjustGarbage(log, List.of(OptionalLong.empty()), watermarked, garbage);
     deleteObjects(environment, garbage);
     if (hasExpiredEntries) {
       completeCollection(horizon, progress.getListingMillis());
@@ -215,7 +215,7 @@ public final class GarbageCollector {
           SqlState.INVALID_PARAMETER_VALUE, "retention %s is negative", retention);
     }
     GcWatermark target =
-        Publications.list(environment, tableId, before)
+        Publications.list(log, tableId, before)
             .limitWatermark(
                 chooseWatermark(before, retention, log.getClock().readTime().runningMillis()));
     GcWatermark current = getWatermark(before, tableId);

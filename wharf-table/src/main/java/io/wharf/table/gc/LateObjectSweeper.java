@@ -184,7 +184,7 @@ public final class LateObjectSweeper {
             candidates.listUnreachable(
                 summaries, log::loadSnapshot, snapshot.getSequence(), false));
     Publications.adjustGarbage(
-        log.getEnvironment(), tableIds.stream().map(OptionalLong::of).toList(), snapshot, garbage);
+        log, tableIds.stream().map(OptionalLong::of).toList(), snapshot, garbage);
     GarbageCollector.deleteObjects(log.getEnvironment(), garbage);
     return garbage;
   }

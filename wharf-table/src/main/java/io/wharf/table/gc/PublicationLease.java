@@ -3,6 +3,7 @@ package io.wharf.table.gc;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,18 +12,25 @@ import org.jspecify.annotations.Nullable;
  *
  * @param seriesId names the directory of the publications that share manifests
  */
-public record PublicationLease(long tableId, long sequence, long expiryMillis, UUID seriesId) {
-  public static final String LOCATION_PREFIX = "iceberg/locations/";
-  static final String LEASE_PREFIX = "iceberg/leases/";
-  public static final String TABLE_PREFIX = "iceberg/tables/";
+public record PublicationLease(long tableId, long sequence, LeaseTime expiry, UUID seriesId) {
+  public static final String PREFIX = "iceberg/";
+  public static final String LOCATION_PREFIX = PREFIX + "locations/";
+  static final String LEASE_PREFIX = PREFIX + "leases/";
+  public static final String TABLE_PREFIX = PREFIX + "tables/";
   private static final Pattern NAME_PATTERN =
-      Pattern.compile(LEASE_PREFIX + "(\\d{1,19})_(\\d{1,19})_(\\d{1,19})_([0-9a-f-]{36})");
+      Pattern.compile(
+          LEASE_PREFIX + "(\\d{1,19})_(\\d{1,19})_(\\d{1,19})_([0-9a-f-]{36})(?:_(\\d{1,19}))?");
 
   private static final Pattern SERIES_OBJECT_PATTERN =
       Pattern.compile("(" + TABLE_PREFIX + "\\d{1,19}/[0-9a-f-]{36}/)[^/]+");
 
   public String getObjectName() {
-    return LEASE_PREFIX + tableId + "_" + sequence + "_" + expiryMillis + "_" + seriesId;
+    return LEASE_PREFIX
+        + String.join(
+            "_",
+            Stream.of(tableId, sequence, expiry.wallMillis(), seriesId, expiry.runningMillis())
+                .map(String::valueOf)
+                .toList());
   }
 
   /**
@@ -55,7 +63,9 @@ public record PublicationLease(long tableId, long sequence, long expiryMillis, U
         ? new PublicationLease(
             Long.parseLong(matcher.group(1)),
             Long.parseLong(matcher.group(2)),
-            Long.parseLong(matcher.group(3)),
+            new LeaseTime(
+                Long.parseLong(matcher.group(3)),
+                matcher.group(5) == null ? 0 : Long.parseLong(matcher.group(5))),
             UUID.fromString(matcher.group(4)))
         : null;
   }

@@ -5,6 +5,7 @@ import io.wharf.storage.ObjectNames;
 import io.wharf.storage.ObjectStore.ObjectInfo;
 import io.wharf.table.Environment;
 import io.wharf.table.Snapshot;
+import io.wharf.table.log.CommitLog;
 import io.wharf.table.model.GcWatermark;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -29,27 +30,31 @@ record Publications(List<PublicationLease> liveLeases, List<ObjectInfo> expiredL
    * Lists the leases of one table, or of all if {@code tableId} is empty. A purge ends the leases
    * that its watermark in {@code snapshot} has passed.
    */
-  static Publications list(Environment environment, OptionalLong tableId, Snapshot snapshot)
+  static Publications list(CommitLog log, OptionalLong tableId, Snapshot snapshot)
       throws IOException {
     Publications publications = new Publications(new ArrayList<>(), new ArrayList<>());
-    long nowMillis = environment.clockMillis().getAsLong();
+    LeaseTime now = LeaseTime.read(log);
     for (ObjectInfo object :
-        environment
+        log.getEnvironment()
             .store()
             .list(
                 PublicationLease.LEASE_PREFIX
                     + (tableId.isPresent() ? tableId.getAsLong() + "_" : ""))) {
       PublicationLease lease = PublicationLease.parse(object.name());
-      if (lease != null
-          && lease.expiryMillis() > nowMillis
-          && lease.expiryMillis() - nowMillis <= MAX_LEASE_MILLIS
-          && !isRevoked(lease, snapshot)) {
+      if (lease != null && !hasExpired(lease.expiry(), now) && !isRevoked(lease, snapshot)) {
         publications.liveLeases.add(lease);
       } else if (lease != null) {
         publications.expiredLeases.add(object);
       }
     }
     return publications;
+  }
+
+  private static boolean hasExpired(LeaseTime expiry, LeaseTime now) {
+    return now.hasReached(
+        expiry.wallMillis() - now.wallMillis() > MAX_LEASE_MILLIS
+            ? new LeaseTime(0, expiry.runningMillis())
+            : expiry);
   }
 
   private static boolean isRevoked(PublicationLease lease, Snapshot snapshot) {
@@ -78,11 +83,9 @@ record Publications(List<PublicationLease> liveLeases, List<ObjectInfo> expiredL
    * @param scopes table ids, or one empty element for all tables
    */
   static void adjustGarbage(
-      Environment environment,
-      List<OptionalLong> scopes,
-      Snapshot watermarked,
-      List<ObjectInfo> garbage)
+      CommitLog log, List<OptionalLong> scopes, Snapshot watermarked, List<ObjectInfo> garbage)
       throws IOException {
+    Environment environment = log.getEnvironment();
     record Listing(List<ObjectInfo> published, Publications publications) {}
     List<Listing> listings =
         environment.mapInParallel(
@@ -95,7 +98,7 @@ record Publications(List<PublicationLease> liveLeases, List<ObjectInfo> expiredL
                       .list(
                           PublicationLease.TABLE_PREFIX
                               + (tableId.isPresent() ? tableId.getAsLong() + "/" : ""));
-              return new Listing(published, list(environment, tableId, watermarked));
+              return new Listing(published, list(log, tableId, watermarked));
             });
     listings.forEach(
         listing -> listing.publications().applyLeases(listing.published(), watermarked, garbage));

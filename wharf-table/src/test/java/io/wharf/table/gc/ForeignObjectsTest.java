@@ -6,6 +6,7 @@ import io.wharf.storage.MemoryObjectStore;
 import io.wharf.storage.ObjectStore;
 import io.wharf.table.Environment;
 import io.wharf.table.Snapshot;
+import io.wharf.table.log.CommitLog;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,7 +29,7 @@ class ForeignObjectsTest {
 
     List<ObjectStore.ObjectInfo> garbage = new ArrayList<>();
     Publications.adjustGarbage(
-        environment,
+        CommitLog.open(environment, CommitLog.DEFAULT_HISTORY_BYTES),
         List.of(OptionalLong.empty()),
         Snapshot.createEmpty(environment.createId()),
         garbage);

@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PublicationsTest {
   private static final UUID SERIES_ID = new UUID(1, 2);
@@ -49,11 +51,52 @@ class PublicationsTest {
     assertThat(node.store.list("iceberg/")).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {2, -1000})
+  void keepsPublicationFromCollectorWithWrongClock(int errorHours) throws IOException {
+    publish(node.store);
+
+    node.clockErrorMillis.set(Duration.ofHours(errorHours).toMillis());
+
+    assertThat(node.collect(Duration.ZERO, false).objects()).isEmpty();
+  }
+
+  @Test
+  void keepsPublicationOfPublisherWhoseClockIsBehind() throws IOException {
+    node.clockMillis.addAndGet(Duration.ofHours(2).toMillis());
+    node.clockErrorMillis.set(-Duration.ofHours(2).toMillis());
+    publish(node.store);
+    node.clockErrorMillis.set(0);
+
+    assertThat(node.collect(Duration.ZERO, false).objects()).isEmpty();
+  }
+
+  @Test
+  void endsLeaseOfEarlierReleaseByWallClock() throws IOException {
+    node.store.put(
+        "iceberg/leases/%d_%d_%d_%s"
+            .formatted(
+                TestNode.TABLE_ID,
+                published.getSequence(),
+                node.clockMillis.get() + LEASE_MILLIS,
+                SERIES_ID),
+        List.of());
+    assertThat(node.collect(Duration.ZERO, false).objects()).isEmpty();
+
+    node.clockMillis.addAndGet(LEASE_MILLIS);
+    assertThat(node.collect(Duration.ZERO, false).objects()).isNotEmpty();
+    assertThat(node.store.list("iceberg/")).isEmpty();
+  }
+
   @Test
   void endsLeaseFarBeyondLimit() throws IOException {
     long expiryMillis = node.clockMillis.get() + Duration.ofDays(365).toMillis();
     node.store.put(
-        new PublicationLease(TestNode.TABLE_ID, published.getSequence(), expiryMillis, SERIES_ID)
+        new PublicationLease(
+                TestNode.TABLE_ID,
+                published.getSequence(),
+                new LeaseTime(expiryMillis, 0),
+                SERIES_ID)
             .getObjectName(),
         List.of());
 
@@ -82,7 +125,7 @@ class PublicationsTest {
         new PublicationLease(
                 TestNode.TABLE_ID,
                 published.getSequence(),
-                node.clockMillis.get() + LEASE_MILLIS,
+                LeaseTime.read(node.log).addMillis(LEASE_MILLIS),
                 SERIES_ID)
             .getObjectName(),
         List.of());

@@ -360,7 +360,7 @@ public final class AdoptionService {
       ZoneId zone,
       Cancellation cancellation) {
     List<String> collectedDirectories =
-        Stream.of(ObjectNames.DATA_PREFIX, PublicationLease.LOCATION_PREFIX)
+        Stream.of(ObjectNames.DATA_PREFIX, PublicationLease.PREFIX)
             .map(prefix -> storeLocation + prefix)
             .flatMap(
                 directory ->

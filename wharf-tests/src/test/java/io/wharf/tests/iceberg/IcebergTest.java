@@ -27,6 +27,7 @@ import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.PartitionData;
 import org.apache.iceberg.Table;
@@ -128,6 +129,20 @@ class IcebergTest extends IcebergTestBase {
         .isEqualTo(warehouse.queryRow("SELECT count(*), sum(id) FROM vectors"));
     warehouse.execute("DELETE FROM dropped WHERE id % 10 = 1");
     warehouse.assertPublished("dropped");
+  }
+
+  @Test
+  void refusesImportOfPublishedCopiesOfInlineFiles() throws Exception {
+    warehouse.execute(
+        "CREATE TABLE inlined (id bigint) WITH (auto_compaction = false)",
+        "INSERT INTO inlined VALUES (1), (2)");
+    String location =
+        ((HasTableOperations) warehouse.loadTable("inlined"))
+            .operations()
+            .current()
+            .metadataFileLocation();
+
+    warehouse.assertRefused("CREATE TABLE reimported FROM ICEBERG '" + location + "'", "22023");
   }
 
   @Test

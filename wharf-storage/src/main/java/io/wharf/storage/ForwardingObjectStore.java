@@ -70,6 +70,11 @@ public abstract class ForwardingObjectStore implements ObjectStore {
   }
 
   @Override
+  public List<ObjectInfo> listNoncurrentVersions(String prefix) throws IOException {
+    return delegate.listNoncurrentVersions(prefix);
+  }
+
+  @Override
   public void deleteNoncurrentVersions(String prefix, Predicate<String> nameFilter)
       throws IOException {
     delegate.deleteNoncurrentVersions(prefix, nameFilter);

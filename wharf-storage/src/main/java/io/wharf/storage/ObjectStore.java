@@ -92,6 +92,11 @@ public interface ObjectStore extends AutoCloseable {
    */
   default void removeAbandonedWrites(Duration minimumAge) throws IOException {}
 
+  /** Lists the content that a versioned store keeps of replaced and deleted objects. */
+  default List<ObjectInfo> listNoncurrentVersions(String prefix) throws IOException {
+    return List.of();
+  }
+
   /**
    * Permanently deletes the content that a versioned store keeps of replaced and deleted objects
    * whose names start with {@code prefix}.

@@ -402,6 +402,20 @@ public final class S3ObjectStore implements ObjectStore {
   }
 
   @Override
+  public List<ObjectInfo> listNoncurrentVersions(String prefix) throws IOException {
+    try {
+      return S3Versions.listVersions(client, bucket, keyPrefix + prefix).stream()
+          .filter(version -> !version.isLatest())
+          .map(
+              version ->
+                  new ObjectInfo(version.key().substring(keyPrefix.length()), version.size()))
+          .toList();
+    } catch (SdkException e) {
+      throw createFailure("list noncurrent versions under", prefix, e);
+    }
+  }
+
+  @Override
   public void deleteNoncurrentVersions(String prefix, Predicate<String> nameFilter)
       throws IOException {
     try {

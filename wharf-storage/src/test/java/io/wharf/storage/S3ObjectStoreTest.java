@@ -142,6 +142,9 @@ class S3ObjectStoreTest extends ObjectStoreContract {
         }
         versioned.delete("a/deleted");
 
+        assertThat(versioned.listNoncurrentVersions("a/"))
+            .map(object -> object.name() + " " + object.size())
+            .containsExactlyInAnyOrder("a/deleted 1", "a/deleted 2", "a/replaced 1");
         versioned.deleteNoncurrentVersions("a/");
         versioned.deleteNoncurrentVersions("b/", "b/selected"::equals);
       }

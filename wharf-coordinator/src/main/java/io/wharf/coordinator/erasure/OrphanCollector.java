@@ -100,7 +100,12 @@ final class OrphanCollector {
           orphans.values().stream().map(ParsedName::tableId).collect(Collectors.toSet());
       if (!tableIds.isEmpty()) {
         boolean _ = sweeper.sweepTables(tableIds, false);
-        store.deleteNoncurrentVersions(ObjectNames.DATA_PREFIX, orphans::containsKey);
+      }
+      // An earlier collection may have deleted an orphan, and left only its version.
+      Map<String, ParsedName> versions =
+          selectOrphans(sweeper, scope, store.listNoncurrentVersions(ObjectNames.DATA_PREFIX));
+      if (!versions.isEmpty()) {
+        store.deleteNoncurrentVersions(ObjectNames.DATA_PREFIX, versions::containsKey);
       }
       return orphans.values().stream()
           .filter(name -> canCommit(snapshot, name))

@@ -38,6 +38,14 @@ class VersionedStorePurgeTest {
           }
 
           @Override
+          public List<ObjectInfo> listNoncurrentVersions(String prefix) {
+            return noncurrentNames.stream()
+                .filter(name -> name.startsWith(prefix))
+                .map(name -> new ObjectInfo(name, 1))
+                .toList();
+          }
+
+          @Override
           public void deleteNoncurrentVersions(String prefix, Predicate<String> nameFilter) {
             noncurrentNames.removeIf(name -> name.startsWith(prefix) && nameFilter.test(name));
           }
@@ -69,19 +77,37 @@ class VersionedStorePurgeTest {
   }
 
   @Test
-  void purgeDeletesVersionsOfCollectedKeySetsAndKeepsOthersOfLiveTable() {
+  void purgeDeletesVersionsOfCollectedKeySetsAndKeepsThoseOfLiveFiles() {
     client.execute(
         "CREATE TABLE other AS SELECT n::bigint * 1000003 AS id FROM generate_series(1, 100000) n",
         "MERGE INTO other USING t ON other.id = t.id WHEN MATCHED THEN DELETE",
         "TRUNCATE other",
         COLLECT_ALL);
     assertThat(noncurrentNames).anyMatch(name -> name.endsWith(".keys"));
+    client.execute("INSERT INTO other SELECT n::bigint * n FROM generate_series(1, 100000) n");
     List<String> expected =
-        noncurrentNames.stream().filter(name -> name.endsWith(".parquet")).toList();
+        client.queryRows("SELECT object_name FROM system.files WHERE table_name = 'other'");
+    assertThat(expected).isNotEmpty();
+    noncurrentNames.addAll(expected);
 
     purgeCustomer();
 
     assertThat(noncurrentNames).noneMatch(name -> name.endsWith(".keys")).containsAll(expected);
+  }
+
+  @Test
+  void purgeDeletesVersionsOfCollectedRolledBackCopy() {
+    client.execute(
+        "CREATE TABLE report (id bigint)",
+        "BEGIN",
+        "INSERT INTO report TABLE t",
+        "ROLLBACK",
+        COLLECT_ALL);
+    assertThat(noncurrentNames).anyMatch(name -> name.endsWith(".parquet"));
+
+    purgeCustomer();
+
+    assertThat(noncurrentNames).isEmpty();
   }
 
   @Test

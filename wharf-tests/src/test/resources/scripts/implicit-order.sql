@@ -99,7 +99,6 @@ SELECT x, n FROM (SELECT x, generate_series(1, x) AS n FROM (VALUES (100000), (3
 SELECT n FROM generate_series(500000, 1, -1) n ORDER BY n LIMIT 2; -- rows: 1 2
 SELECT x, n FROM (SELECT x, generate_series(1, 200000) AS n FROM (VALUES (2), (NULL), (1)) v(x)) s ORDER BY x NULLS FIRST, n LIMIT 2 OFFSET 199999; -- rows: NULL|200000 1|1
 
-
 -- case: a repeated subquery keeps the order that its windows, limits and aggregates see
 CREATE TABLE carriers (id integer, late_count float8, shipment_count integer);
 INSERT INTO carriers VALUES (1, 2, 10), (2, 7, 10), (3, 1, 10);

@@ -121,6 +121,7 @@ public final class Coordinator implements SessionService, AutoCloseable {
             readPredicates,
             node.storeCheck()::requireNoOtherStore,
             SegmentStore::listLastSequences);
+    node.setCoordinatorSource(commits::listCoordinators);
     scheduler.setLogPositionSource(commits::getLogPosition);
     recordLogPositions(commits, new LogPositionFile(configuration.localDirectory()));
     this.compactor = new Compactor(commits, scheduler);

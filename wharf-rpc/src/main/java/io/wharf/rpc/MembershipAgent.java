@@ -10,6 +10,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * A worker's side of {@link Membership}: it announces the worker to the coordinators that do not
@@ -62,6 +63,11 @@ public final class MembershipAgent implements AutoCloseable {
 
   public Roster getRoster() {
     return requireNonNull(roster.get());
+  }
+
+  /** Returns the configured coordinators, and any others that have probed the worker. */
+  public List<NodeAddress> listCoordinators() {
+    return Stream.concat(coordinators.stream(), recentProbers.stream()).distinct().toList();
   }
 
   /** Returns whether any coordinator has probed the worker in the last two seconds. */

@@ -5,6 +5,7 @@ import io.wharf.exec.cache.DiskCache;
 import io.wharf.exec.cache.DiskCacheSweeper;
 import io.wharf.exec.cache.StoreReader;
 import io.wharf.protocol.cache.LocalDirectoryId;
+import io.wharf.rpc.NodeAddress;
 import io.wharf.rpc.RpcNode;
 import io.wharf.storage.AdoptingObjectStore;
 import io.wharf.storage.DirectoryObjectStore;
@@ -20,7 +21,9 @@ import io.wharf.thread.BackgroundThreads;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.UUID;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -114,6 +117,13 @@ public record Node(
         tasks,
         new NodeReporter(configuration, rpc, tasks, meteredStore),
         new SharedStoreCheck(directStore, rpc, caches.getHistory()));
+  }
+
+  /** Makes relayed store calls follow the coordinators, which can be replaced while a node runs. */
+  public void setCoordinatorSource(Supplier<List<NodeAddress>> source) {
+    if (store instanceof RelayingObjectStore relay) {
+      relay.setCoordinatorSource(source);
+    }
   }
 
   /** Returns null for a worker whose store has no warehouse. */

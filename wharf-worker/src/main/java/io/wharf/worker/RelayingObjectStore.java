@@ -32,6 +32,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,12 +70,12 @@ final class RelayingObjectStore extends ForwardingObjectStore {
 
   private final ObjectStore delegate;
   private final RpcNode rpc;
-  private final List<NodeAddress> peers;
   private final Map<RequestKind, HedgePolicy> hedgePolicies = new ConcurrentHashMap<>();
 
   /** When the first call after the store's last answer started. */
   private final AtomicLong unresponsiveSinceNanos = new AtomicLong(RESPONSIVE);
 
+  private volatile Supplier<List<NodeAddress>> coordinatorSource;
   private volatile long lastAnsweredStartNanos = System.nanoTime();
 
   /** Null unless a peer has reached the store since its last answer to this node. */
@@ -85,8 +86,12 @@ final class RelayingObjectStore extends ForwardingObjectStore {
     super(delegate);
     this.delegate = delegate;
     this.rpc = rpc;
-    peers = coordinators.stream().filter(address -> !address.equals(rpc.getAddress())).toList();
+    coordinatorSource = () -> coordinators;
     rpc.register(RelayStoreCall.class, call -> call.execute(delegate));
+  }
+
+  void setCoordinatorSource(Supplier<List<NodeAddress>> source) {
+    coordinatorSource = source;
   }
 
   @Override
@@ -265,7 +270,9 @@ final class RelayingObjectStore extends ForwardingObjectStore {
         CancellationScope.throwIfCanceled();
         if (!isRelayed && isUnresponsive()) {
           isRelayed = true;
-          peers.forEach(peer -> routes.add(callThrough(peer, call)));
+          coordinatorSource.get().stream()
+              .filter(peer -> !peer.equals(rpc.getAddress()))
+              .forEach(peer -> routes.add(callThrough(peer, call)));
         }
         if (routes.isEmpty()) {
           if (hasUnknownOutcome && hasFoundStoreFull(direct)) {

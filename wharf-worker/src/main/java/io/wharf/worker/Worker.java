@@ -34,6 +34,7 @@ public final class Worker implements AutoCloseable {
             ThreadLocalRandom.current().nextLong(),
             configuration.zone());
     node.peerStore().setRosterSource(membership::getRoster);
+    node.setCoordinatorSource(membership::listCoordinators);
     CacheReplicator replicator = node.tasks().getReplicator();
     membership.start(
         SystemClock.INSTANCE,

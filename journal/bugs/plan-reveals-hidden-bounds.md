@@ -8,6 +8,8 @@
 
 **Fix.** For a table under a policy, estimates use neither pruning nor the statistics of filtered columns. Scans still prune. Cost: such joins are planned with default selectivities, which was not measured.
 
-**Not fixed.** A view's barrier still uses the bounds, since blinding them would also blind the view's own conditions, for every reader. A query's time still depends on hidden rows, and a slow join still ends once a scan proves empty.
+**Later, for views.** The same holds for the tables that a view reads and its user may not, unless the view only selects columns and so hides no row. That blinds the view's own conditions too, but only for such users.
+
+**Not fixed.** A query's time still depends on hidden rows, and a slow join still ends once a scan proves empty.
 
 **Test:** `ResponsibleRoleTest`.

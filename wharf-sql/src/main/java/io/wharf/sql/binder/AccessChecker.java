@@ -1,5 +1,6 @@
 package io.wharf.sql.binder;
 
+import java.util.ArrayList;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.Field;
@@ -46,7 +47,7 @@ final class AccessChecker {
   private AccessPolicy userPolicy;
   private AccessPolicy policy;
   private Consumer<Catalog.Relation> relationListener = _ -> {};
-  private int hiddenReadCount;
+  private final List<Long> hiddenReadIds = new ArrayList<>();
   private @Nullable RowPolicies targetPolicies;
   private boolean readsTarget;
 
@@ -83,7 +84,7 @@ final class AccessChecker {
   /** Requires SELECT on all columns and rows of {@code table}. */
   void requireRead(TableDefinition table) {
     require(table, Privilege.SELECT);
-    hiddenReadCount += userPolicy.canSelect(table) ? 0 : 1;
+    recordRead(table);
   }
 
   /** Returns whether the role has SELECT on all columns and rows of {@code table}. */
@@ -93,7 +94,18 @@ final class AccessChecker {
 
   /** Counts the FROM entries so far that read, in a view, a table that the user may not select. */
   int getHiddenReadCount() {
-    return hiddenReadCount;
+    return hiddenReadIds.size();
+  }
+
+  /** Returns the table ids of those entries, from {@code startIndex} on. */
+  List<Long> listHiddenReads(int startIndex) {
+    return List.copyOf(hiddenReadIds.subList(startIndex, hiddenReadIds.size()));
+  }
+
+  private void recordRead(TableDefinition table) {
+    if (!userPolicy.canSelect(table)) {
+      hiddenReadIds.add(table.id());
+    }
   }
 
   /**
@@ -107,7 +119,7 @@ final class AccessChecker {
       return relation;
     }
     requireSomeColumn(table, Privilege.SELECT);
-    hiddenReadCount += userPolicy.canSelect(table) ? 0 : 1;
+    recordRead(table);
     List<Variable> row = relation.plan().outputs().subList(0, table.fields().size());
     Map<Expression, Expression> placeholders = new HashMap<>();
     for (int index = 0; index < row.size(); index++) {

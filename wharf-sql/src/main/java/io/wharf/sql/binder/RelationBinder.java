@@ -1,5 +1,6 @@
 package io.wharf.sql.binder;
 
+import io.wharf.sql.plan.PlanNodes;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.Field;
@@ -202,9 +203,19 @@ final class RelationBinder {
     if (access.getHiddenReadCount() == hiddenReadCount) {
       return query;
     }
+    if (PlanNodes.containsMatch(query.plan(), RelationBinder::mayOmitRows)) {
+      access.listHiddenReads(hiddenReadCount).forEach(state.getContext()::hideBounds);
+    }
     return new BoundQuery(
         hideRows(query.plan(), "SELECT on the tables of view \"" + view.name() + "\"", state),
         query.columns());
+  }
+
+  private static boolean mayOmitRows(PlanNode node) {
+    return !(node instanceof PlanNode.Scan
+        || node instanceof PlanNode.Project
+        || node instanceof PlanNode.UnionAll
+        || node instanceof PlanNode.Sort);
   }
 
   /**

@@ -351,6 +351,20 @@ class ResponsibleRoleTest extends InProcessClusterTest {
         .containsExactly("22012", "22012");
   }
 
+  @Test
+  void errorDoesNotDependOnBoundsOfRowsThatViewHides() {
+    run("CREATE TABLE u AS SELECT k FROM generate_series(0, 10) k; GRANT SELECT ON u TO :user");
+    run("ALTER TABLE t ADD s text; REVOKE ALL ON t FROM :user");
+    run("INSERT INTO t SELECT 'shown', v, 'a' FROM generate_series(1, 100000) v");
+    run("INSERT INTO t SELECT 'hidden', v, 'm' FROM generate_series(1, 100000) v");
+    run("CREATE VIEW shown AS SELECT * FROM t WHERE length(region) = 5");
+    run("GRANT SELECT ON shown TO :user");
+    String query = "SELECT count(*) FROM u JOIN shown ON v = 1 / k WHERE s = ";
+
+    assertThat(Stream.of("'z'", "'m'").map(guess -> user.tryExecute(query + guess)))
+        .containsExactly("22012", "22012");
+  }
+
   private void createPolicy(String condition) {
     run("ALTER TABLE t ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON t USING (" + condition + ")");
   }

@@ -25,6 +25,9 @@ A `VACUUM` statement under the wrong clock completes a batch that was already re
 
 **Considered later, not built.** An operator's confirmation after each long gap would prevent the early purge, but an unattended warehouse would then miss its deadline after a real stop, which is the stronger promise.
 
+**Why no fix exists on a directory.** After a reboot, a stop of a year and a clock that is a year ahead leave the same bytes on the disks and the same readings of every clock. The first requires the purge, and the second forbids it.
+Without a reboot the kernel's uptime could tell them apart, but a virtual machine that was suspended has the same uptime, and would then miss its deadline. Only rewriting the past versions, instead of expiring them, would make an early purge harmless. Neither was built.
+
 **Fixed on S3.** `S3Clock` follows the `Date` headers of the store's responses, at no extra request. If the leader's clock is over 15 minutes ahead of it, purges use the store's time (`PurgeByStoreClockTest`).
 A store whose clock is behind leaves only the running time to make a purge due. A directory has no such clock, so the cases above remain there.
 

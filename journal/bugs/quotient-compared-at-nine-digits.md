@@ -9,5 +9,7 @@
   A flag in a spare digit would not do, since a dump and its reload must keep the value, and a user can then type it.
 - **Failed attempt:** 16 fractional digits for new columns, the quotient's own scale. Both queries of the reproduction were then right, but ordinary statements broke, so it was undone. The column refused `1e24`, and the product of two such columns
   became inexact: `10 * 3` printed as `30.00000000000000000000`, and `5e9 * 5e9` failed with 22003. Existing columns would also have kept the bug. Only a scale for each value avoids both, and Parquet and Iceberg have none.
+- **No scale of 38 digits works.** A column is one Parquet DECIMAL(38, s). To tell PostgreSQL's `10.00 / 3`, which has 16 fractional digits, from each shorter literal, it needs s >= 16. To keep accepting today's integers of 29 digits, it needs s <= 9.
+  A larger s would only move the bug: PostgreSQL gives `1 / 30000.0` 24 digits. The spare values of 128 bits cannot hold the remainder, because other engines read the column as a decimal. Refusing to round would refuse every stored quotient, which is ordinary use.
 - **Cost:** up to three more roundings for each such comparison.
 - **Tests:** `inexact-comparisons.sql`. `plain_numeric_rounds_quotient.py` is expected to fail.

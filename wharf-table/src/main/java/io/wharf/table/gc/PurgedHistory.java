@@ -2,6 +2,7 @@ package io.wharf.table.gc;
 
 import static java.util.Objects.requireNonNull;
 
+import java.time.Duration;
 import io.wharf.schema.TableDefinition;
 import io.wharf.table.DroppedTables;
 import io.wharf.table.ResidualCopies;
@@ -25,6 +26,9 @@ import java.util.stream.Stream;
 
 /** The history that purges give up: their tables', and that of dropped tables. */
 public final class PurgedHistory {
+  /** An owner can lower a deadline at will, so only transactions of this age give way to it. */
+  private static final Duration MIN_TRANSACTION_AGE = Duration.ofHours(1);
+
   private PurgedHistory() {}
 
   /** Returns {@code tableId}, and the expired dropped tables whose objects its purges remove. */
@@ -144,7 +148,8 @@ public final class PurgedHistory {
                       entry.getValue() <= snapshot.getWatermark(entry.getKey()).snapshotSequence());
           required.forEach(
               (requiredId, sequence) -> watermarks.merge(requiredId, sequence, Math::max));
-          if (expiresDroppedTables || isAtDeadline(snapshot, id, batch, nowMillis)) {
+          if ((expiresDroppedTables && hasAwaitedTransactions(batch, purgeMillis))
+              || isAtDeadline(snapshot, id, batch, nowMillis)) {
             releaseSequence = required.values().stream().reduce(releaseSequence, Math::max);
           }
         }
@@ -190,8 +195,13 @@ public final class PurgedHistory {
   public static boolean isAtDeadline(
       Snapshot snapshot, long tableId, ErasureBatch batch, long nowMillis) {
     TableState table = snapshot.findTable(tableId);
-    return batch.getLatestExpiryMillis(table == null ? null : table.getDefinition())
-        <= snapshot.getPurgeMillis(tableId, batch, nowMillis);
+    long purgeMillis = snapshot.getPurgeMillis(tableId, batch, nowMillis);
+    return batch.getLatestExpiryMillis(table == null ? null : table.getDefinition()) <= purgeMillis
+        && hasAwaitedTransactions(batch, purgeMillis);
+  }
+
+  private static boolean hasAwaitedTransactions(ErasureBatch batch, long purgeMillis) {
+    return batch.stateMillis() + MIN_TRANSACTION_AGE.toMillis() <= purgeMillis;
   }
 
   /** A reservation limits every watermark, but must not make a purge miss its deadline. */

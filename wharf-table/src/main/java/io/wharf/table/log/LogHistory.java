@@ -1,5 +1,6 @@
 package io.wharf.table.log;
 
+import java.util.Map;
 import io.wharf.memory.HeapShare;
 import io.wharf.schema.HistoryTables;
 import io.wharf.table.HeapSizes;
@@ -97,12 +98,19 @@ final class LogHistory {
 
   /**
    * Drops the entries up to {@code sequence}, and the snapshots before it. The statements that
-   * change no table other than those that {@code isSparedTable} accepts stay in {@link
+   * change no table other than those that {@code isSparedTable} accepts, or dropped ones without erasures, stay in {@link
    * #listCommits}.
    */
   void removeUpTo(long sequence, Snapshot latest, LongPredicate isSparedTable) {
-    getCommits(0, sequence).forEach(commit -> sparedCommits.add(removeAuditRecords(commit)));
-    sparedCommits.removeIf(commit -> !isSpared(commit, isSparedTable));
+    LongPredicate isDroppedTable =
+        id -> latest.findTable(id) == null && latest.getErasures(id).isEmpty();
+    List<CommitRecord> spared =
+        Stream.concat(sparedCommits.stream(), getCommits(0, sequence).stream())
+            .filter(commit -> isSpared(commit, isSparedTable.or(isDroppedTable)))
+            .map(commit -> removeValues(commit, isSparedTable))
+            .toList();
+    sparedCommits.clear();
+    sparedCommits.addAll(spared);
     sparedBytes = sparedCommits.stream().mapToLong(HeapSizes::estimateCommit).sum();
     while (!entries.isEmpty() && entries.firstKey() <= sequence) {
       removeOldestEntry();
@@ -128,24 +136,40 @@ final class LogHistory {
   }
 
   private static boolean isSpared(CommitRecord commit, LongPredicate isSparedTable) {
-    return !commit.changes().isEmpty()
-        && commit.changes().stream().allMatch(change -> isSpared(change, isSparedTable));
+    List<Change> changes = listOwnChanges(commit);
+    return !changes.isEmpty()
+        && changes.stream().allMatch(change -> isSpared(change, isSparedTable));
   }
 
   /** The audit records that a statement carries are no change of its own. */
-  private static CommitRecord removeAuditRecords(CommitRecord commit) {
+  private static List<Change> listOwnChanges(CommitRecord commit) {
+    return commit.changes().stream()
+        .filter(
+            change ->
+                !(change instanceof Change.WriteRows write
+                    && write.tableId() == HistoryTables.AUDIT_LOG.id()))
+        .toList();
+  }
+
+  /**
+   * A dropped table may be a copy of the purged one, so its changes lose all but their table id,
+   * which decides who may see the statement.
+   */
+  private static CommitRecord removeValues(CommitRecord commit, LongPredicate isSparedTable) {
     return new CommitRecord(
         commit.sequence(),
         commit.position(),
         commit.timestampMillis(),
         commit.summary(),
-        commit.changes().stream()
-            .filter(
+        listOwnChanges(commit).stream()
+            .map(
                 change ->
-                    !(change instanceof Change.WriteRows write
-                        && write.tableId() == HistoryTables.AUDIT_LOG.id()))
+                    change instanceof Change.TableChange table
+                            && !isSparedTable.test(table.tableId())
+                        ? new Change.DropTable(table.tableId())
+                        : change)
             .toList(),
-        commit.markedFiles(),
+        Map.of(),
         commit.positionDeleteDigest(),
         commit.refusal());
   }

@@ -2,6 +2,7 @@ package io.wharf.tests.guarantees;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.wharf.table.model.Change;
 import io.wharf.coordinator.commit.CommitService;
 import io.wharf.memory.ManagedCache;
 import io.wharf.storage.ObjectNames;
@@ -36,6 +37,23 @@ class PurgeDerivedDataTest {
   void stopCluster() throws IOException {
     cluster.reset();
     cluster.close();
+  }
+
+  @Test
+  void purgeKeepsCommitsOfDroppedTablesWithoutTheirValues() {
+    client.execute(
+        "CREATE TABLE erased_customers WITH (erase_key = 'id') AS SELECT 1 AS id",
+        "CREATE TABLE staged_items (id integer)",
+        "INSERT INTO staged_items SELECT generate_series(1, 77)",
+        "DROP TABLE staged_items",
+        "ERASE FROM erased_customers WHERE id = 1",
+        "OPTIMIZE erased_customers PURGE",
+        "VACUUM erased_customers");
+
+    assertThat(cluster.getCommits().getRecentCommits())
+        .filteredOn(commit -> commit.summary().commandTag().equals("INSERT 0 77"))
+        .singleElement()
+        .matches(commit -> commit.changes().stream().noneMatch(Change.WriteRows.class::isInstance));
   }
 
   @Test

@@ -11,4 +11,4 @@ space for its log entry and a checkpoint, because it may delete nothing before i
 
 **Rejected, not built:** A reserve file that VACUUM deletes first. Any other writer could take the freed space, and a checkpoint has no fixed size.
 
-**Test:** `FullStoreTest`. `vacuum_needs_free_space.py` is expected to fail.
+**Test:** `FullStoreTest`. [Reserve files](../vacuum-on-a-full-store.md) later gave VACUUM its space.

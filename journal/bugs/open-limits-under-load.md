@@ -12,4 +12,3 @@
 | Under a second permissive policy, writers of different rows get 40001. A regression | The policies are joined with OR, and `fitsReadSet` accepts a subquery only as a whole conjunct | `second_policy_makes_all_writes_conflict.py` |
 | An unrelated CREATE USER or CREATE TABLE gives 40001 to writes under a policy that reads roles or privileges. A regression | `AccessDigests.computeDigest` covers all roles, and all objects of a role | `unrelated_ddl_aborts_policy_writes.py` |
 | A query that joins a writing WITH to a table gets 40001 if any row of that table changes. A regression | Its reads are now validated, and without a key filter they cover the table | `writing_with_join_conflicts_with_other_keys.py` |
-| `VACUUM RETAIN` gets 53100 on a store with space for one log entry | Its audit record is a commit of its own | `audit_record_takes_space_of_vacuum.py` |

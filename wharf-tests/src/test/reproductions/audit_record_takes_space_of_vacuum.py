@@ -1,4 +1,4 @@
-"""The audit record of `VACUUM RETAIN` is a commit of its own, so space for one log entry is not enough to free a full store.
+"""The audit record of `VACUUM RETAIN` is a commit of its own, and must not take the only space of a full store.
 
 Control: space for 100 files.
 """

@@ -1,4 +1,4 @@
-"""VACUUM writes a log entry before it deletes anything, so it cannot free a store that has no space for another file."""
+"""VACUUM writes a log entry before it deletes anything, and must still free a store that has no space for another file."""
 from _full_store import check_vacuum
 from harness import IS_CONTROL, run_case
 

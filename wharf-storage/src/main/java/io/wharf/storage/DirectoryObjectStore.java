@@ -48,6 +48,7 @@ public final class DirectoryObjectStore implements ObjectStore {
 
   private final Path root;
   private final Path temporaryDirectory;
+  final ReserveFiles reserve;
 
   /** Directories whose own names are known to be durable. None is ever deleted. */
   private final Set<Path> durableDirectories = ConcurrentHashMap.newKeySet();
@@ -56,6 +57,7 @@ public final class DirectoryObjectStore implements ObjectStore {
   public DirectoryObjectStore(Path directory) throws IOException {
     root = directory.toAbsolutePath().normalize();
     temporaryDirectory = root.resolve(TEMPORARY_DIRECTORY);
+    reserve = new ReserveFiles(root.resolve(".reserve"), temporaryDirectory);
     Path existingAncestor = root;
     while (!Files.exists(existingAncestor)) {
       existingAncestor = getParent(existingAncestor);
@@ -142,7 +144,7 @@ public final class DirectoryObjectStore implements ObjectStore {
   @Override
   public boolean putIfAbsent(String name, byte[] content) throws IOException {
     Path path = resolve(name);
-    Path temporaryFile = stage("", path, List.of(ByteBuffer.wrap(content)));
+    Path temporaryFile = stageOrUseReserve(path, content);
     try {
       Files.createLink(path, temporaryFile);
     } catch (FileAlreadyExistsException _) {
@@ -158,6 +160,24 @@ public final class DirectoryObjectStore implements ObjectStore {
     }
     LocalFiles.syncDirectory(getParent(path));
     return true;
+  }
+
+  private Path stageOrUseReserve(Path destination, byte[] content) throws IOException {
+    try {
+      return stage("", destination, List.of(ByteBuffer.wrap(content)));
+    } catch (WharfException e) {
+      Path temporaryFile = temporaryDirectory.resolve(UUID.randomUUID().toString());
+      try {
+        if (e.getSqlState() == SqlState.DISK_FULL && reserve.tryWriteFile(temporaryFile, content)) {
+          createDurableDirectory(getParent(destination));
+          return temporaryFile;
+        }
+      } catch (IOException reserveFailure) {
+        Files.deleteIfExists(temporaryFile);
+        e.addSuppressed(reserveFailure);
+      }
+      throw e;
+    }
   }
 
   /** Writes a temporary file. Nothing is visible yet, so a full disk is a definite failure. */
@@ -293,6 +313,10 @@ public final class DirectoryObjectStore implements ObjectStore {
           Files.deleteIfExists(entry);
         }
       }
+    }
+    // Each collection ends here, and may have freed the space.
+    if (reserve.exists()) {
+      reserve.refillFiles();
     }
   }
 

@@ -46,10 +46,14 @@ public final class ObjectStores {
     return location.replaceAll("/+$", "") + "/";
   }
 
-  /** The start-up check: fails unless {@code store} honours put-if-absent. */
+  /**
+   * The start-up check: fails unless {@code store} honours put-if-absent. A directory also gets its
+   * {@link ReserveFiles}.
+   */
   public static void verifyPutIfAbsent(ObjectStore store) throws IOException {
     if (store instanceof DirectoryObjectStore directory) {
       directory.requireLocalFileSystem();
+      directory.reserve.refillFiles();
     }
     try {
       writeCheckObject(store);

@@ -34,6 +34,10 @@ public final class LogMaintenance {
   private final SlotReclaimer reclaimer;
   private final Clock clock;
   private final GarbageCollector collector;
+
+  /** Its commits have another tag, so that they do not use up the space reserved for VACUUM. */
+  private final GarbageCollector automaticCollector;
+
   private final Checkpointer checkpointer;
   private final KeyArchiver keyArchiver;
   private Deadline nextCollection;
@@ -55,6 +59,16 @@ public final class LogMaintenance {
     this.membership = membership;
     this.clock = clock;
     collector = new GarbageCollector(log, summaries, router::commit);
+    automaticCollector =
+        new GarbageCollector(
+            log,
+            summaries,
+            request ->
+                router.commit(
+                    CommitRequest.of(
+                        request.snapshotSequence(),
+                        "AUTOVACUUM",
+                        request.changes().toArray(Change[]::new))));
     checkpointer = new Checkpointer(log);
     keyArchiver =
         new KeyArchiver(
@@ -153,7 +167,7 @@ public final class LogMaintenance {
   private void collectExpired() throws IOException {
     if (!isFirstCollection
         || collector.isOverdue(GarbageCollector.DEFAULT_RETENTION, COLLECTION_INTERVAL)) {
-      collector.collectExpired(GarbageCollector.DEFAULT_RETENTION);
+      automaticCollector.collectExpired(GarbageCollector.DEFAULT_RETENTION);
     }
   }
 }

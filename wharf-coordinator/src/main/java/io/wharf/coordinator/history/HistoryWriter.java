@@ -203,8 +203,10 @@ public final class HistoryWriter {
   void commitEvent(AuditEvent event, Runnable cancellationCheck) {
 
     long sequence = commits.getLastKnownSnapshot().getSequence();
+    // The record precedes the VACUUM's deletions, so it too may use the space that is reserved.
+    String tag = event.action().equals(StatementSummary.VACUUM_TAG) ? event.action() : COMMAND_TAG;
     commits.commit(
-        CommitRequest.of(sequence, COMMAND_TAG, createAuditChange(List.of(event), sequence)),
+        CommitRequest.of(sequence, tag, createAuditChange(List.of(event), sequence)),
         Duration.ZERO,
         cancellationCheck);
   }

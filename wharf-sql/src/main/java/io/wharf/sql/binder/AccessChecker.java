@@ -1,6 +1,5 @@
 package io.wharf.sql.binder;
 
-import java.util.ArrayList;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.Field;
@@ -14,6 +13,7 @@ import io.wharf.sql.collection.Lists;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Variable;
 import io.wharf.type.Type;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;

@@ -2,7 +2,6 @@ package io.wharf.table.gc;
 
 import static java.util.Objects.requireNonNull;
 
-import java.time.Duration;
 import io.wharf.schema.TableDefinition;
 import io.wharf.table.DroppedTables;
 import io.wharf.table.ResidualCopies;
@@ -14,6 +13,7 @@ import io.wharf.table.model.GcWatermark;
 import io.wharf.table.model.ResidualCopy;
 import io.wharf.table.model.Role;
 import io.wharf.table.model.Securable;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,5 @@
 package io.wharf.table.log;
 
-import java.util.Map;
 import io.wharf.memory.HeapShare;
 import io.wharf.schema.HistoryTables;
 import io.wharf.table.HeapSizes;
@@ -11,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
@@ -98,8 +98,8 @@ final class LogHistory {
 
   /**
    * Drops the entries up to {@code sequence}, and the snapshots before it. The statements that
-   * change no table other than those that {@code isSparedTable} accepts, or dropped ones without erasures, stay in {@link
-   * #listCommits}.
+   * change no table other than those that {@code isSparedTable} accepts, or dropped ones without
+   * erasures, stay in {@link #listCommits}.
    */
   void removeUpTo(long sequence, Snapshot latest, LongPredicate isSparedTable) {
     LongPredicate isDroppedTable =

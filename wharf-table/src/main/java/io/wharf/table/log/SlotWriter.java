@@ -3,7 +3,9 @@ package io.wharf.table.log;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.storage.ObjectStore;
+import io.wharf.storage.ReserveFiles;
 import io.wharf.table.Environment;
+import io.wharf.table.model.StatementSummary;
 import io.wharf.tuning.FastPath;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
@@ -107,8 +109,11 @@ final class SlotWriter {
   }
 
   private boolean putEntry(AppliedEntry entry) throws IOException {
-    return store.putIfAbsent(
-        slots.getNames().getName(entry.snapshot().getSequence()), entry.bytes());
+    String name = slots.getNames().getName(entry.snapshot().getSequence());
+    return entry.commits().stream()
+            .anyMatch(commit -> commit.summary().commandTag().equals(StatementSummary.VACUUM_TAG))
+        ? ReserveFiles.putIfAbsent(store, name, entry.bytes())
+        : store.putIfAbsent(name, entry.bytes());
   }
 
   /** A recent listing is reused, or a busy committer would win every race for a slot. */

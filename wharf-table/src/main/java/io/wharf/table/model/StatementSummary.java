@@ -10,4 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param idempotencyKey the client's key, or null if it set none
  */
 public record StatementSummary(
-    UUID id, String commandTag, long rowCount, @Nullable IdempotencyKey idempotencyKey) {}
+    UUID id, String commandTag, long rowCount, @Nullable IdempotencyKey idempotencyKey) {
+  /** The tag of the commits that may use the space that a directory store reserves. */
+  public static final String VACUUM_TAG = "VACUUM";
+}

@@ -26,7 +26,8 @@ class PurgedHistoryTest {
     ErasureBatch batch = snapshot.getErasures(TABLE_ID).getFirst();
     long hourMillis = Duration.ofHours(1).toMillis();
 
-    assertThat(PurgedHistory.isAtDeadline(snapshot, TABLE_ID, batch, batch.stateMillis())).isFalse();
+    assertThat(PurgedHistory.isAtDeadline(snapshot, TABLE_ID, batch, batch.stateMillis()))
+        .isFalse();
     assertThat(
             PurgedHistory.isAtDeadline(snapshot, TABLE_ID, batch, batch.stateMillis() + hourMillis))
         .isTrue();

@@ -2,11 +2,11 @@ package io.wharf.tests.guarantees;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.wharf.table.model.Change;
 import io.wharf.coordinator.commit.CommitService;
 import io.wharf.memory.ManagedCache;
 import io.wharf.storage.ObjectNames;
 import io.wharf.storage.ObjectStore;
+import io.wharf.table.model.Change;
 import io.wharf.table.model.ErasureBatch;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -108,8 +108,9 @@ final class CommitQueue implements AutoCloseable {
     while (submission.getOutcome() == null && (takesLeadership || isLeader())) {
       long startNanos = clock.getNanos();
       if (batchCount == 0 && !log.hasCommitsAfter(submit.request().snapshotSequence())) {
-        prepareFromStore(submission);
-      } else {
+        catchUpFromStore(submission);
+      }
+      if (submission.getOutcome() == null) {
         validator.prepare(submission);
       }
       timers.recordEnd(Phase.VALIDATION, startNanos);
@@ -142,12 +143,12 @@ final class CommitQueue implements AutoCloseable {
    * Each validation that reads entries from the store has a snapshot and 64 requests in flight. The
    * end of a partition delivers all that the other side had submitted, so few may run at once.
    */
-  private void prepareFromStore(Submission submission) {
+  private void catchUpFromStore(Submission submission) {
     while (!replayPermits.tryAcquire()) {
       clock.sleep(REPLAY_POLL_NANOS);
     }
     try {
-      validator.prepare(submission);
+      validator.catchUp(submission);
     } finally {
       replayPermits.release();
     }

@@ -17,7 +17,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.function.BiConsumer;
+import io.wharf.memory.ManagedCache;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -171,6 +173,41 @@ class CommitServiceTest {
     testEnd.complete(null);
 
     assertThat(cluster.countRows(first)).isEqualTo(7);
+  }
+
+  /** After a purge, each of these submissions reads the commits since its snapshot from the store. */
+  @Test
+  void slowPredicatesDelayNoOtherLateSubmission() throws InterruptedException {
+    cluster.write(first, -1, 0, 100);
+    List<CommitRequest> deletes =
+        IntStream.rangeClosed(1, CommitQueue.MAX_REPLAY_COUNT)
+            .mapToObj(key -> cluster.prepare(first, first.service.begin(false), key, 200))
+            .toList();
+    CommitRequest insert = cluster.prepare(first, first.service.begin(false), -1, 300);
+    long sequence = cluster.write(first, -1, 0, 100);
+    first
+        .service
+        .getHistory()
+        .invalidate(new ManagedCache.Purge(sequence, _ -> true, _ -> true, _ -> false));
+    CountDownLatch evaluationStarts = new CountDownLatch(deletes.size());
+    CompletableFuture<Void> evaluationEnd = new CompletableFuture<>();
+    first.evaluationAction =
+        () -> {
+          evaluationStarts.countDown();
+          evaluationEnd.join();
+        };
+    try {
+      deletes.forEach(
+          request -> Thread.startVirtualThread(() -> first.service.commit(request, Duration.ZERO)));
+      evaluationStarts.await();
+
+      assertThat(
+              CompletableFuture.runAsync(
+                  () -> first.service.commit(insert, Duration.ZERO), Thread::startVirtualThread))
+          .succeedsWithin(Duration.ofSeconds(30));
+    } finally {
+      evaluationEnd.complete(null);
+    }
   }
 
   /** The store recovers just in time for the entry that refuses the statement. */

@@ -100,6 +100,11 @@ public final class Validator {
     return included.selectFiles(files);
   }
 
+  /** Passes the commits since the snapshot of {@code submission}, and evaluates no predicate. */
+  public void catchUp(Submission submission) {
+    Snapshot _ = advance(submission);
+  }
+
   /** Gives {@code submission} an outcome, or brings it close enough to the tail to commit. */
   public void prepare(Submission submission) {
     for (int round = 0; round < MAX_CATCH_UP_ROUNDS; round++) {

@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
@@ -51,6 +52,12 @@ public final class FileFinder {
   /** About the cost of scanning a file instead, so that a timeout does not add to an overload. */
   private static final Duration PROBE_TIMEOUT_PER_FILE = Duration.ofNanos(100_000);
 
+  /**
+   * A probe that has timed out keeps its request to the store, and its retries. With this many, an
+   * index gets no further one, which would add to the overload and time out too.
+   */
+  private static final int MAX_OVERDUE_PROBE_COUNT = 4;
+
   private static final Duration CORRUPTION_RETENTION = Duration.ofHours(1);
 
   private record Probe(SpanningIndex index, long hash) {}
@@ -66,6 +73,9 @@ public final class FileFinder {
   private final IndexPrefetcher prefetcher;
   private final Cache<Long, Boolean> corruptIndexIds =
       Caffeine.newBuilder().expireAfterWrite(CORRUPTION_RETENTION).executor(Runnable::run).build();
+
+  /** By index id, the probes that have timed out and still run. */
+  private final Map<Long, Integer> overdueProbeCounts = new ConcurrentHashMap<>();
 
   public FileFinder(StoreReader store) {
     this.store = store;
@@ -167,6 +177,7 @@ public final class FileFinder {
     for (SpanningIndex index : table.getSpanningIndexes()) {
       if (index.fieldIds().contains(keys.fieldId())
           && !isCorrupt(index)
+          && overdueProbeCounts.getOrDefault(index.id(), 0) < MAX_OVERDUE_PROBE_COUNT
           && FastPath.SPANNING_INDEX.tryUse(
               (double) fileCounts.getOrDefault(index.id(), 0) / keys.keys().length)) {
         for (long key : keys.keys()) {
@@ -179,11 +190,25 @@ public final class FileFinder {
 
   private RunningProbe startProbe(Probe probe, Duration timeout) {
     RoundTripCounter roundTrips = RoundTripCounter.getCurrent();
+    CompletableFuture<List<Long>> read =
+        CompletableFuture.supplyAsync(
+            () -> roundTrips.bindAndCall(() -> readFileIds(probe)), Thread::startVirtualThread);
     return new RunningProbe(
         probe.index(),
-        CompletableFuture.supplyAsync(
-                () -> roundTrips.bindAndCall(() -> readFileIds(probe)), Thread::startVirtualThread)
-            .orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS));
+        read.copy()
+            .orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS)
+            .whenComplete((_, _) -> countWhileRunning(probe.index().id(), read)));
+  }
+
+  private void countWhileRunning(long indexId, CompletableFuture<List<Long>> read) {
+    if (!read.isDone()) {
+      overdueProbeCounts.merge(indexId, 1, Integer::sum);
+      var _ =
+          read.whenComplete(
+              (_, _) ->
+                  overdueProbeCounts.computeIfPresent(
+                      indexId, (_, count) -> count > 1 ? count - 1 : null));
+    }
   }
 
   private List<Long> readFileIds(Probe probe) {

@@ -12,6 +12,8 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -151,6 +153,33 @@ class SpanningIndexTest {
         .contains(committedName);
     assertThat(countScannedFiles("SELECT id FROM t WHERE customer = 500")).isEqualTo(2);
     StoreAudit.assertCollectionLeavesReachableSet(client, cluster.store);
+  }
+
+  @Test
+  void stalledIndexGetsFewProbesAndIsUsedAgainAfterward() {
+    AtomicInteger stalledCount = new AtomicInteger();
+    CompletableFuture<Void> stallEnd = new CompletableFuture<>();
+    cluster.setInterceptor(
+        call -> {
+          if (call.nodeName().startsWith("coordinator") && call.objectName().endsWith(".span")) {
+            stalledCount.incrementAndGet();
+            stallEnd.join();
+          }
+          return call.action().call();
+        });
+    try {
+      for (int customer = 500; customer < 510; customer++) {
+        assertThat(client.queryLong("SELECT sum(id) FROM t WHERE customer = " + customer))
+            .isEqualTo(4L * customer + 1);
+      }
+      assertThat(stalledCount.get()).isBetween(1, 4);
+    } finally {
+      stallEnd.complete(null);
+    }
+
+    Concurrency.waitUntil(
+        "lookups use the index",
+        () -> countScannedFiles("SELECT id FROM t WHERE customer = 500") == 2);
   }
 
   @Test

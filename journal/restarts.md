@@ -46,7 +46,7 @@ reservation every 2.5 s. The end of the partition delivered 330 submissions. A p
 A node now has one release of a reservation in flight, and three submissions at a time begin a validation from the store (`CatchUpTest`). In the same short run, the coordinators' allocation stalls fell from 683 to none, and the
 fullest heap after a major collection from 978 to 462 MiB. The two limits were not measured separately. Sharing one replay among the submissions was not built, because it would retain rows that a purge has redacted.
 
-The three permits also cover a submission's predicates, so three slow ones delay other late submissions. `HeapGuard` still counts any task of over 0.5 s as large.
+At first the three permits also covered a submission's predicates, so three slow ones delayed all other late submissions. They now cover only the reads of the log (`CommitServiceTest.slowPredicatesDelayNoOtherLateSubmission`). `HeapGuard` still counts any task of over 0.5 s as large.
 
 ## Result
 
@@ -69,3 +69,39 @@ No statement failed there, but the backlog took about 40 s more, and the run rep
 
 C2's time is spread thinly, with a quarter in the JDK's code for lambdas, so no compiler option was changed. An AOT cache would address most of the first three phases, but [needs a training run for each build](jvm.md#compilation).
 `CarrierWatchdog` often adds carriers in the first second with clients. The [hang that it guards against](bugs/pinned-carriers.md) did not recur, and its cause stays unconfirmed.
+
+## A profile of the restart
+
+`faults.py restart_all --scale small --workers 3 --rate 100` ran four times at f04ba6bd, with the nodes on 8 vCPUs of a machine whose load average was 20 to 110. The first answer came after 17 to 25 s.
+Three runs had no failed statement, and one had 794, of which 641 were reads that load shedding refused once its 30 s had passed. So the failures follow from a backlog that drains too slowly.
+
+**The backlog's cause is cold code, and the profile has no hot spot.** Most clients reconnect to the first coordinator that is up. In its first 30 s, half of its samples were in the interpreter.
+The compilers took about half of all nodes' CPU time for a minute.
+
+Wall times meant nothing on that machine, so these are the CPU-seconds of one coordinator with an S3 store, of one run each:
+
+| Option | Until it accepts clients | Of which the compilers | And one query |
+|---|--:|--:|--:|
+| None | 12.3 | 7.4 | 16.1 |
+| A class archive (`-XX:SharedArchiveFile`) | 8.6 | 5.9 | 11.6 |
+| An AOT cache | 10.2 | 7.0 | 13.6 |
+| Two compiler threads | 10.3 | 5.5 | 12.9 |
+| C2's default threshold | 9.2 | 4.2 | 12.2 |
+| No C2 | 6.5 | 2.1 | 8.2 |
+
+These are the totals for a start and 1,800 queries of 300 waiting clients, on one core:
+
+| Option | CPU-seconds |
+|---|--:|
+| None | 54, 55, 61 |
+| Without `CarrierWatchdog` | 52, 52, 58 |
+| C2's default threshold | 59, 64 |
+
+**Wrong guess:** that the watchdog's additional carriers starve the compilers. One coordinator's compilers did get only 0.3 s in 4 s beside them, but removing it gained less than the noise.
+The default threshold loses after the start what it gains before. **Nothing was changed, and the target of 10 s is still missed.** The class archive is the best remaining option. It needs a training run on each
+installation, because it is valid for one JDK and one set of jars. The hang did not recur in these runs, nor in about 25 further starts under such clients.
+
+## A paused zone resumes
+
+In `faults.py pause_zone` at `small` scale, with 3 workers at 100 queries/s and with 6 at 250, the p99 of the second after the resumption was 0.2 s and 0.9 s. It was normal again after 2 and 4 s.
+The paused coordinator's waiting clients all start at once then, which probably explains the peak and its growth with the rate. The 4.4 s at 500 queries/s were not measured again.

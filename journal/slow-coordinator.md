@@ -22,3 +22,5 @@ The first plan let each commit bypass a slow leader. If the healthy node then la
 On S3, a read on a healthy coordinator needs the slow one's report or a probe, so it pays one store request. Removing the slow one from the view would stop its open sessions from committing.
 
 In one run of `faults.py slow_leader` at `small` scale on a busy machine, no statement failed on the other coordinators. Their dashboard p99 rose from 40 ms to 125 ms, which misses the target of twice the normal value.
+
+A later run at `small` scale and 100 queries/s refused no read of the slow node's own clients, whose p99 was 0.4 to 0.7 s. The 362 refusals at 500 queries/s were probably load shedding, since a tenth of a coordinator cannot serve a third of that rate.

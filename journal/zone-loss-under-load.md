@@ -61,3 +61,33 @@ One machine cannot give 100 workers a core, a disk and a network each. So these 
 1. When a zone loses power during the MERGE, and later returns with empty disks, does any statement on the other coordinators fail, and how slow do the dashboards and the MERGE become?
 2. How long does adopting 2 billion rows take under a unique key, beside the time without one?
 3. Does the history checker pass there with those rows loaded, including its VACUUM and its check for orphans?
+
+## The second run on 100 workers
+
+At f04ba6bd, the zone lost power 6 s into the MERGE, and returned with empty disks 78 s later. The MERGE took 41.6 s, and no statement failed on the other coordinators. The 66 failed writes had all been sent to the lost one.
+**Two windows of 10 s missed the p99 of 2 s,** with 3.8 and 2.0 s, and it stayed at 0.4 to 1 s until the run ended, 110 s after the return.
+
+| Seconds | D7's median, ms | What it read |
+|---|--:|---|
+| 40 to 50, before the loss | 84 | Bucket slices |
+| 60 to 80, during the MERGE | 160 to 170 | Their second copies, in about four queries of five |
+| 90 to 110, after it | 310 to 620 | It shuffled on 67 workers |
+| 110 to 130 | 1,600 to 1,750 | The same, while the driver repeated the reads that had timed out on the lost coordinator. The mean worker was 67% busy, and the slowest 90% |
+| 130 to 240 | 270 to 570 | It still shuffled |
+
+**Cause.** No load of slices ran while any owner was down or joining, so the MERGE made all of them stale for good.
+
+| Option | Outcome |
+|---|---|
+| New slices for the 67 workers | Not built. They take 45 s to load. Coordinators that disagree on the lost workers would also evict each other's slices |
+| Remove the zone from the roster early | Not built. It needs the same load, and new replicas, just when a third of the cores is missing |
+| **Keep the buckets, and let loads skip the lost owners** | Chosen. The others need only the MERGE's deleted rows and new files, which took 5 s in a run without faults |
+
+An owner is skipped after 5 s of silence, if its bucket's second owner is usable. The second owners are now chosen in other zones, which had depended on the order of the addresses.
+The layout stays in use while the returned workers load their shards, and is replaced once all can load.
+
+**Cost.** A worker that returns after 5 s with its caches makes queries shuffle until the loads have been repeated, if one ran meanwhile.
+
+**Not changed.** The returned workers needed 75 s for their shards, because each loads one file at a time. A coordinator that starts during that time does not know that they are cold.
+
+**Tests.** `BucketSliceTest.followsLargeChangesWhileOwnersAreLost` and `SliceLayoutTest`.

@@ -10,4 +10,7 @@ under the same prefix, and so the same request limit, as the reads of maintenanc
 **Considered.** Committing only the merged index leaves lookups without any for longer. Merging all runs at once needs a read of every run for every part.
 A prefix of their own for indexes would change the stored format.
 
-**Test.** None.
+**Partly fixed.** A probe that had timed out kept its request and its retries, so every lookup added to the overload, and waited a second for nothing.
+An index now gets no probe while four of its probes are overdue. Interrupting them was rejected, because an interrupt closes the disk cache's file channel. The gain on many machines was not measured.
+
+**Test.** `SpanningIndexTest.stalledIndexGetsFewProbesAndIsUsedAgainAfterward` covers that limit. No test shows the unmerged indexes, which need that many entries.

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.wharf.coordinator.commit.TestCluster.Node;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.memory.ManagedCache;
 import io.wharf.table.commit.CommitRequest;
 import io.wharf.table.commit.Transaction;
 import io.wharf.table.model.Reservation;
@@ -19,7 +20,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.BiConsumer;
-import io.wharf.memory.ManagedCache;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -175,7 +175,9 @@ class CommitServiceTest {
     assertThat(cluster.countRows(first)).isEqualTo(7);
   }
 
-  /** After a purge, each of these submissions reads the commits since its snapshot from the store. */
+  /**
+   * After a purge, each of these submissions reads the commits since its snapshot from the store.
+   */
   @Test
   void slowPredicatesDelayNoOtherLateSubmission() throws InterruptedException {
     cluster.write(first, -1, 0, 100);

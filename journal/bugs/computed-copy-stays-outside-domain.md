@@ -12,6 +12,8 @@ A table that also has the unchanged key joins by that column, so a surrogate key
 **Rejected, not built.** Joining by a computed column: its values need not match the tombstones, and joining is final. For `max(customer_id)` they do, but the row may be a watermark that no erasure should delete.
 Refusing counts, sums, conditions, lengths and remainders: each stands for many keys, and they are in most reports.
 
+**Failed attempt.** The first version also refused `any_value`, which the binder adds for a key that depends on a grouped primary key. That column now joins.
+
 **Cost.** A job that stores only a hash or a cast of the key needs one option, or a post-hook. Three test cases that expected such a copy to stay outside now use a remainder or a count.
 
 **Left.** Files and clients' rows have no origin. Neither has a member's column other than its erase key, such as a surrogate key.

@@ -239,7 +239,10 @@ final class KeyOrigins {
 
   /** A count or a sum names no customer. */
   private void addAggregate(AggregateCall call) {
-    if (call.function().selectsValue() || call.function() == AggregateFunction.STRING_AGG) {
+    if (call.function() == AggregateFunction.ANY_VALUE) {
+      // The binder adds this call for a column that depends on the grouping key.
+      originsByVariable.put(call.output(), collectOrigins(call.arguments().getFirst()));
+    } else if (call.function().selectsValue() || call.function() == AggregateFunction.STRING_AGG) {
       addResult(call.output(), call.arguments().subList(0, 1));
     }
   }

@@ -295,7 +295,7 @@ final class LaterErasures {
     }
     ErasedRowFinder finder = new ErasedRowFinder(definition, sets);
     if (addedKeyCount > 0) {
-      checkKeyColumn(definition);
+      checkKeyColumn(table.getDefinition());
       if (key != null && successors.hasMovedKey(key)) {
         addUnprovenCause(definition, "was replaced by a table with another erase key column");
       }
@@ -451,7 +451,8 @@ final class LaterErasures {
   private void checkKeyColumn(TableDefinition table) {
     TableState present = newer.findTable(table.id());
     Field key = present == null ? null : TableKeys.findEraseKey(present.getDefinition());
-    if (present == null || key == null) {
+    Field savedKey = TableKeys.findEraseKey(table);
+    if (present == null || key == null || (savedKey != null && savedKey.id() == key.id())) {
       return;
     }
     // Log formats 1 to 4 recorded no replacement, so a column of the key's name counts too.

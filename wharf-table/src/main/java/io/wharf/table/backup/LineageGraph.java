@@ -128,19 +128,14 @@ final class LineageGraph {
                     : Stream.empty()));
   }
 
-  /** Like {@link #findTracedSuccessorNames}, but also follows the copies of a rebuilt table. */
-  Set<Name> findCopyTargetNames(Name start, Predicate<Name> isReplaced) {
-    return findReachableNames(
-        List.of(start),
-        name ->
-            isReplaced.test(name) || isTemporary(name) || hasLaterEvent(name, Kind.REMOVAL)
-                ? streamAllTargets(name)
-                : streamTargets(name, Kind.RENAME));
+  /** Returns {@code start}, and the names to which any renames and copies lead from it. */
+  Set<Name> findDerivedNames(Name start) {
+    return findReachableNames(List.of(start), this::streamAllTargets);
   }
 
   /** Returns the names outside the backup that may have got rows of {@code start}. */
   Set<Name> findNewDerivedNames(Name start) {
-    Set<Name> names = findReachableNames(List.of(start), this::streamAllTargets);
+    Set<Name> names = findDerivedNames(start);
     if (!isComplete) {
       names.addAll(untracedNames);
     }

@@ -197,17 +197,7 @@ final class TableSuccessors {
     if (hasKeptName) {
       return List.of();
     }
-    Set<Name> targetNames =
-        graph.findCopyTargetNames(
-            Name.of(table),
-            name ->
-                !streamHolders(saved, Set.of(name))
-                    .map(TableState::getDefinition)
-                    .allMatch(
-                        holder ->
-                            streamHolders(newer, Set.of(name))
-                                .anyMatch(live -> live.getDefinition().id() == holder.id())));
-    targetNames.addAll(names);
+    Set<Name> targetNames = graph.findDerivedNames(Name.of(table));
     targetNames.removeAll(successorNames);
     return listErasedTargets(targetNames);
   }

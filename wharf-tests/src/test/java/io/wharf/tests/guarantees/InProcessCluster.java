@@ -202,6 +202,10 @@ public final class InProcessCluster implements AutoCloseable {
         .writeCheckpoint(getCommits().getFreshSnapshot());
   }
 
+  public ObjectStore getStore() {
+    return store;
+  }
+
   public CommitService getCommits() {
     return coordinators[0].getCommits();
   }

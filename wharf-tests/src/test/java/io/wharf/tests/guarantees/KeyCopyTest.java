@@ -25,6 +25,8 @@ class KeyCopyTest extends InProcessClusterTest {
             + "; WITH moved AS (DELETE FROM member RETURNING *) INSERT INTO t TABLE moved",
         CREATE_TARGET
             + "; WITH added AS (INSERT INTO t SELECT * FROM member WHERE id = 1) INSERT INTO t SELECT * FROM member WHERE id = 2",
+        "ALTER TABLE member ADD PRIMARY KEY (id); CREATE TABLE t AS SELECT id, customer FROM member GROUP BY id",
+        "CREATE TABLE t AS SELECT DISTINCT ON (id) id, customer FROM member",
         "CREATE TEMP TABLE staged AS TABLE member; CREATE TABLE t AS TABLE staged",
         "CREATE TEMP TABLE staged (id bigint, customer bigint); INSERT INTO staged TABLE member; "
             + CREATE_TARGET

@@ -1,12 +1,10 @@
 package io.wharf.tests.guarantees;
 
 import static io.wharf.tests.guarantees.SqlClient.SUCCESS;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.CodedOutputStream;
 import io.wharf.coordinator.commit.CommitService;
 import io.wharf.coordinator.commit.ReservationLease;
 import io.wharf.coordinator.erasure.Purger;
@@ -21,14 +19,9 @@ import io.wharf.storage.DirectoryObjectStore;
 import io.wharf.storage.ForwardingObjectStore;
 import io.wharf.storage.MemoryObjectStore;
 import io.wharf.storage.ObjectStore;
-import io.wharf.storage.RangeReader;
 import io.wharf.storage.file.DataFile;
 import io.wharf.storage.index.SpanningIndex;
 import io.wharf.storage.index.SpanningIndexReader;
-import io.wharf.storage.parquet.ColumnReader;
-import io.wharf.storage.parquet.ParquetColumn;
-import io.wharf.storage.parquet.ParquetFooter;
-import io.wharf.storage.parquet.RowGroup;
 import io.wharf.table.Environment;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
@@ -43,7 +36,6 @@ import io.wharf.table.model.Reservation;
 import io.wharf.table.model.ResidualCopy;
 import io.wharf.tests.guarantees.InProcessCluster.Pause;
 import io.wharf.type.Value;
-import io.wharf.vector.ColumnVector;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -68,7 +60,6 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -85,7 +76,8 @@ class PurgeTest {
   private static final long CUSTOMER = 0x7123456789abcdefL;
 
   private static final String NAME = "zzPrivateName";
-  private static final Pattern INLINE_FILE = Pattern.compile("PAR1.*?PAR1", Pattern.DOTALL);
+  private static final StoredValues ERASED_VALUES =
+      new StoredValues(Set.of(Value.of(CUSTOMER), Value.of(NAME)));
 
   private @TempDir Path directory;
   private InProcessCluster cluster;
@@ -280,7 +272,7 @@ class PurgeTest {
     CommitLog log = StoreAudit.openLog(cluster.store);
     log.getLogStore().writeCheckpoint(log.getLatest());
     String slotName = StoreAudit.getSlotName(cluster.store, log.getLatest().getSequence());
-    assertThat(containsValue(cluster.store.getExisting(slotName))).isFalse();
+    assertThat(ERASED_VALUES.occurInBytes(cluster.store.getExisting(slotName))).isFalse();
     assertThat(findTraces())
         .contains(
             slotName, LogStore.CHECKPOINT_PREFIX + LogStore.pad(log.getLatest().getSequence()));
@@ -739,10 +731,7 @@ class PurgeTest {
     Set<String> cachePrefixes = new HashSet<>();
     for (String name : names) {
       byte[] content = requireNonNull(cluster.store.get(name));
-      if (containsValue(content)
-          || (name.endsWith(".parquet")
-              ? containsDecodedValue(name, content)
-              : containsInlineValue(name, content))
+      if (ERASED_VALUES.occurInObject(name, content)
           || (name.endsWith(".span") && mayIndexValue(name))
           || (name.endsWith(".index") && !names.contains(name.replace(".index", ".parquet")))) {
         traces.add(name);
@@ -754,7 +743,7 @@ class PurgeTest {
       for (Path file : files.filter(Files::isRegularFile).toList()) {
         if (directory.relativize(file).toString().matches(".*/(audit|statements)-.*")) {
           try {
-            if (containsValue(Files.readAllBytes(file))) {
+            if (ERASED_VALUES.occurInBytes(Files.readAllBytes(file))) {
               traces.add(file.toString());
             }
           } catch (NoSuchFileException _) {
@@ -763,7 +752,7 @@ class PurgeTest {
           continue;
         }
         // A cached range cannot be decoded by itself, so it must be part of a clean object.
-        if (containsValue(Files.readAllBytes(file))
+        if (ERASED_VALUES.occurInBytes(Files.readAllBytes(file))
             || (!file.endsWith("log-position")
                 && !file.endsWith("incarnation.lock")
                 && !file.endsWith(".wharf-node")
@@ -773,20 +762,6 @@ class PurgeTest {
       }
     }
     return traces;
-  }
-
-  /** Searches for the encodings of Parquet's PLAIN, key sets, Protocol Buffers and SQL text. */
-  private static boolean containsValue(byte[] content) throws IOException {
-    byte[] varint = new byte[CodedOutputStream.computeSInt64SizeNoTag(CUSTOMER)];
-    CodedOutputStream.newInstance(varint).writeSInt64NoTag(CUSTOMER);
-    String text = new String(content, ISO_8859_1);
-    return Stream.of(
-            NAME.getBytes(UTF_8),
-            Long.toString(CUSTOMER).getBytes(UTF_8),
-            varint,
-            ByteBuffer.allocate(Long.BYTES).putLong(CUSTOMER).array(),
-            ByteBuffer.allocate(Long.BYTES).putLong(Long.reverseBytes(CUSTOMER)).array())
-        .anyMatch(encoded -> text.contains(new String(encoded, ISO_8859_1)));
   }
 
   /** A part cannot be decoded without its descriptor, so one that no live index names counts. */
@@ -803,32 +778,6 @@ class PurgeTest {
       }
     }
     return true;
-  }
-
-  /** Decodes the Parquet files that an entry, a manifest or a checkpoint holds. */
-  private static boolean containsInlineValue(String name, byte[] content) {
-    return INLINE_FILE
-        .matcher(new String(content, ISO_8859_1))
-        .results()
-        .anyMatch(file -> containsDecodedValue(name, file.group().getBytes(ISO_8859_1)));
-  }
-
-  private static boolean containsDecodedValue(String name, byte[] content) {
-    RangeReader input = RangeReader.of(name, content);
-    ParquetFooter footer = ParquetFooter.read(input);
-    ColumnReader reader = new ColumnReader();
-    for (RowGroup group : footer.getRowGroups()) {
-      for (ParquetColumn column : footer.getColumns()) {
-        reader.open(input, group.getChunk(column));
-        ColumnVector values = reader.readRange(0, group.getRowCount());
-        if (IntStream.range(0, group.getRowCount())
-            .mapToObj(values::getValue)
-            .anyMatch(Set.of(Value.of(CUSTOMER), Value.of(NAME))::contains)) {
-          return true;
-        }
-      }
-    }
-    return false;
   }
 
   @Test

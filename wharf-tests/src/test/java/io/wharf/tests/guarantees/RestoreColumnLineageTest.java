@@ -179,6 +179,15 @@ class RestoreColumnLineageTest {
   }
 
   @Test
+  void acceptsEraseKeyThatTookNameOfOtherColumn() throws IOException {
+    runAroundBackup(
+        "ALTER TABLE orders SET (erase_key = 'customer')|ALTER TABLE orders RENAME id TO number;"
+            + "ALTER TABLE orders RENAME customer TO id; ERASE FROM orders WHERE id = 1");
+
+    assertAcceptance();
+  }
+
+  @Test
   void copyWithoutRecordedColumnsMayHaveFilledAnyColumn() throws IOException {
     runAroundBackup(
         "|"

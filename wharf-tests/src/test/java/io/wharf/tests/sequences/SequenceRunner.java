@@ -58,6 +58,20 @@ final class SequenceRunner implements AutoCloseable {
     }
   }
 
+  Optional<Failure> runBackupSeed(long seed, Consumer<String> outcomeCounter)
+      throws IOException, SQLException {
+    prepareStore();
+    Files.delete(warehouse.startSequence());
+    BackupSequence sequence = new BackupSequence(warehouse, seed, outcomeCounter);
+    try {
+      sequence.runOperations();
+      return Optional.empty();
+    } catch (Violation violation) {
+      remainingSequenceCount = 0;
+      return Optional.of(new Failure(violation, sequence.transcript));
+    }
+  }
+
   private void prepareStore() throws IOException, SQLException {
     if (remainingSequenceCount-- == 0) {
       warehouse.replaceStore();

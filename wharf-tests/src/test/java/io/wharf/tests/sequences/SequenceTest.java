@@ -81,6 +81,25 @@ class SequenceTest {
   }
 
   @Test
+  void restoreRevivesNoKeyAndPurgeLeavesNone() throws Exception {
+    runAllSeeds(
+        (runner, seed) ->
+            runner
+                .runBackupSeed(seed, this::countOutcome)
+                .ifPresent(
+                    failure -> failedScripts.add("seed " + seed + ":\n" + failure.formatScript())));
+
+    if (SEED_COUNT >= DEFAULT_SEED_COUNT) {
+      assertThat(outcomeCounts)
+          .containsKeys("restore refused", "restore succeeded", "purge completed")
+          .containsKeys(
+              Stream.of(BackupSequence.Operation.values())
+                  .map(operation -> operation + " succeeded")
+                  .toArray(String[]::new));
+    }
+  }
+
+  @Test
   void storedSequencesDoubleNoFileAndReviveNoKey() throws IOException, SQLException {
     try (SequenceRunner runner = new SequenceRunner(directory);
         Stream<Path> paths = Files.walk(SCRIPT_PATH)) {

@@ -6,6 +6,7 @@ final class Violation extends RuntimeException {
 
   enum Kind {
     ERASED_KEY,
+    PURGED_KEY,
     DOUBLED_ROW,
     UNEXPECTED_ROW,
     MISSING_ROW,

@@ -1,5 +1,6 @@
 package io.wharf.tests.sequences;
 
+import io.wharf.storage.ObjectStore;
 import io.wharf.tests.guarantees.InProcessCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -43,7 +44,7 @@ final class Warehouse implements AutoCloseable {
   List<Row> executeSql(int sessionIndex, String sql) throws SQLException {
     List<Row> rows = new ArrayList<>();
     try (Statement statement = sessions.get(sessionIndex).createStatement()) {
-      if (statement.execute(sql.replace("#", "s" + schemaCount)) && sql.startsWith("SELECT")) {
+      if (statement.execute(sql.replace("#", getSchemaName())) && sql.startsWith("SELECT")) {
         ResultSet result = statement.getResultSet();
         while (result.next()) {
           rows.add(new Row(result.getLong(1), result.getLong(2)));
@@ -51,6 +52,14 @@ final class Warehouse implements AutoCloseable {
       }
     }
     return rows;
+  }
+
+  String getSchemaName() {
+    return "s" + schemaCount;
+  }
+
+  ObjectStore getStore() {
+    return cluster.getStore();
   }
 
   long getSequence() {

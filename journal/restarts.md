@@ -99,7 +99,7 @@ These are the totals for a start and 1,800 queries of 300 waiting clients, on on
 
 **Wrong guess:** that the watchdog's additional carriers starve the compilers. One coordinator's compilers did get only 0.3 s in 4 s beside them, but removing it gained less than the noise.
 The default threshold loses after the start what it gains before. **Nothing was changed, and the target of 10 s is still missed.** The class archive is the best remaining option. It needs a training run on each
-installation, because it is valid for one JDK and one set of jars. The hang did not recur in these runs, nor in about 25 further starts under such clients.
+installation, because it is valid for one JDK and one set of jars. The hang did not recur in these runs, nor in 15 further starts under such clients.
 
 ## A paused zone resumes
 

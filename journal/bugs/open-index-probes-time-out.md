@@ -11,6 +11,6 @@ under the same prefix, and so the same request limit, as the reads of maintenanc
 A prefix of their own for indexes would change the stored format.
 
 **Partly fixed.** A probe that had timed out kept its request and its retries, so every lookup added to the overload, and waited a second for nothing.
-An index now gets no probe while four of its probes are overdue. Interrupting them was rejected, because an interrupt closes the disk cache's file channel. The gain on many machines was not measured.
+An index now gets no probe while four of its probes are overdue. Interrupting them was rejected, because an interrupt closes any file channel that the thread is using. The gain on many machines was not measured.
 
 **Test.** `SpanningIndexTest.stalledIndexGetsFewProbesAndIsUsedAgainAfterward` covers that limit. No test shows the unmerged indexes, which need that many entries.

@@ -364,7 +364,10 @@ final class SimulatedTaskService {
         return;
       }
       Segment segment = unreadSegments.poll();
-      if (segment == null && inputRows.isEmpty()) {
+      if (segment == null && task.fragment().destination().equals(Fragment.ToExchanges.ROW_COUNT)) {
+        // A writer uploads files, and so may end after the rows for the client are spooled.
+        process.schedule(drawLogNormal(20 * MEDIAN_STORE_READ_NANOS, 0.5), () -> finish(inputRows));
+      } else if (segment == null && inputRows.isEmpty()) {
         finish(inputRows);
       } else if (segment == null) {
         useCpu(query.nanosPerRow() * inputRows.size(), () -> finish(inputRows));

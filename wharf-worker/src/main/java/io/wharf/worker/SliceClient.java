@@ -10,6 +10,8 @@ import io.wharf.exec.pipeline.TaskContext;
 import io.wharf.exec.scan.BucketSlice;
 import io.wharf.exec.scan.BucketSliceScan;
 import io.wharf.exec.scan.ScanService;
+import io.wharf.exec.scan.ScanStatistics;
+import io.wharf.memory.MemoryReservation;
 import io.wharf.protocol.task.FetchSlices;
 import io.wharf.protocol.task.FileList;
 import io.wharf.protocol.task.LocateFiles;
@@ -26,6 +28,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +37,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -41,13 +46,16 @@ import java.util.stream.IntStream;
  * files. Thread-safe.
  *
  * <p>Invariant: a query needs no other worker. If a holder fails or is late, the next one is asked,
- * and then this node reads the file itself. A background load fails instead.
+ * and then this node reads the file itself. A background load fails instead. A query scans each fetched slice at once and drops it, so its memory does not grow with what the cache lacks.
  */
 final class SliceClient {
   private static final int MAX_QUERY_FETCH_COUNT = 32;
 
   /** The network has no priorities, so a load keeps little in flight. */
   private static final int MAX_LOAD_FETCH_COUNT = 8;
+
+  /** The replies in flight take at most one in this many bytes of a task's memory. */
+  private static final int REPLY_MEMORY_RATIO = 4;
 
   private static final Duration QUERY_FETCH_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration LOAD_FETCH_TIMEOUT = Duration.ofMinutes(1);
@@ -82,7 +90,7 @@ final class SliceClient {
     this.cache = scanService.getCache().getSlices();
   }
 
-  /** Returns the rows of the task's buckets, once this node has all of them. */
+  /** Returns the rows of the task's buckets. A load first waits until this node has all of them. */
   BucketSliceScan openScan(RunTask task, PlanNode.Scan scan, TaskContext context) {
     if (!isLoad(scan)) {
       return openSlices(task, scan, context);
@@ -111,60 +119,121 @@ final class SliceClient {
   }
 
   private BucketSliceScan openSlices(RunTask task, PlanNode.Scan scan, TaskContext context) {
-    FileList files = requireNonNull(task.files().get(scan.getFileListId()));
-    int[][] addedPositions = listAddedPositions(files);
-    List<Field> fields = Lists.mapAll(scan.columns(), PlanNode.ScanColumn::field);
-    Field key = scan.getBucketKeyField();
-    int bucketCount = requireNonNull(scan.buckets()).bucketing().bucketCount();
-    List<BucketSlice> allSlices = new ArrayList<>();
-    List<Integer> buckets =
-        task.tableBuckets().isEmpty()
-            ? IntStream.range(0, bucketCount).boxed().toList()
-            : task.tableBuckets();
-    for (int bucket : buckets) {
-      List<BucketSlice> slices = new ArrayList<>();
+    TaskSlices slices = new TaskSlices(task, scan, context);
+    List<BucketSlice> completeSlices = new ArrayList<>();
+    Map<Integer, List<Integer>> missingIndexes = new LinkedHashMap<>();
+    long sliceCount = 0;
+    long fetchedCount = 0;
+    for (int bucket : slices.listBuckets()) {
+      for (int index = 0; index < slices.files.fileIds().length; index++) {
+        BucketSlice slice = slices.findSlice(bucket, index);
+        sliceCount++;
+        if (slice.isComplete()) {
+          completeSlices.add(slice);
+        } else {
+          fetchedCount += slice.needsRows() ? 1 : 0;
+          missingIndexes.computeIfAbsent(bucket, _ -> new ArrayList<>()).add(index);
+        }
+      }
+    }
+    BucketSliceScan.MissingSlices missingSlices =
+        consumer ->
+            missingIndexes.entrySet().stream()
+                .allMatch(entry -> slices.readSlices(entry.getKey(), entry.getValue(), consumer));
+    long byteCount = 0;
+    if (isLoad(scan)) {
+      boolean _ = missingSlices.readSlices(completeSlices::add);
+      byteCount = completeSlices.stream().mapToLong(BucketSlice::getRetainedBytes).sum();
+    }
+    boolean _ = FastPath.BUCKET_SLICES.recordUseIf(sliceCount > 0 && !isLoad(scan));
+    return new BucketSliceScan(
+        scanService.openScan(scan, List.of(), Map.of(), Map.of(), context),
+        completeSlices,
+        isLoad(scan) || missingIndexes.isEmpty() ? null : missingSlices,
+        new ScanStatistics(0, 0, 0, 0, 0, 0, sliceCount, fetchedCount, byteCount));
+  }
+
+  /** The slices of one task's scan, by bucket and by the index of their file. */
+  private final class TaskSlices {
+    private final RunTask task;
+    private final PlanNode.Scan scan;
+    private final TaskContext context;
+    private final FileList files;
+    private final int[][] addedPositions;
+    private final List<Field> fields;
+    private final Field key;
+    private final int bucketCount;
+
+    TaskSlices(RunTask task, PlanNode.Scan scan, TaskContext context) {
+      this.task = task;
+      this.scan = scan;
+      this.context = context;
+      files = requireNonNull(task.files().get(scan.getFileListId()));
+      addedPositions = listAddedPositions(files);
+      fields = Lists.mapAll(scan.columns(), PlanNode.ScanColumn::field);
+      key = scan.getBucketKeyField();
+      bucketCount = requireNonNull(scan.buckets()).bucketing().bucketCount();
+    }
+
+    List<Integer> listBuckets() {
+      return task.tableBuckets().isEmpty()
+          ? IntStream.range(0, bucketCount).boxed().toList()
+          : task.tableBuckets();
+    }
+
+    /** Returns a slice with the parts that are cached now. */
+    BucketSlice findSlice(int bucket, int index) {
+      return new BucketSlice(
+          cache,
+          new BucketSlice.Id(files.fileIds()[index], key, bucketCount, bucket),
+          fields,
+          FileList.getCardinality(files.versionTags()[index]),
+          addedPositions[index]);
+    }
+
+    /** See {@link BucketSliceScan.MissingSlices#readSlices}. */
+    boolean readSlices(int bucket, List<Integer> indexes, Predicate<BucketSlice> consumer) {
+      Map<Integer, BucketSlice> slicesByIndex = new HashMap<>();
       List<FetchSlices.Part> parts = new ArrayList<>();
-      for (int index = 0; index < files.fileIds().length; index++) {
-        long fileId = files.fileIds()[index];
-        long tag = files.versionTags()[index];
-        BucketSlice slice =
-            new BucketSlice(
-                cache,
-                new BucketSlice.Id(fileId, key, bucketCount, bucket),
-                fields,
-                FileList.getCardinality(tag),
-                addedPositions[index]);
-        slices.add(slice);
-        if (slice.needsRows() || slice.needsDeletedPositions()) {
+      for (int index : indexes) {
+        BucketSlice slice = findSlice(bucket, index);
+        if (!slice.isComplete()) {
+          slicesByIndex.put(index, slice);
           parts.add(
               new FetchSlices.Part(
                   index,
-                  fileId,
-                  tag,
+                  files.fileIds()[index],
+                  files.versionTags()[index],
                   slice.needsRows(),
                   slice.listMissingFields(),
                   slice.needsDeletedPositions()));
+        } else if (!consumer.test(slice)) {
+          return false;
         }
       }
-      if (!parts.isEmpty()) {
-        fetchSlices(
-            new FetchSlices(
-                task.statement(),
-                task.attemptNumber(),
-                scan.getFileListId(),
-                key,
-                bucketCount,
-                bucket,
-                isLoad(scan),
-                parts),
-            slices,
-            context);
+      FetchSlices request =
+          new FetchSlices(
+              task.statement(),
+              task.attemptNumber(),
+              scan.getFileListId(),
+              key,
+              bucketCount,
+              bucket,
+              isLoad(scan),
+              parts);
+      try (MemoryReservation replyMemory = context.getMemoryPool().createReservation()) {
+        return parts.isEmpty()
+            || fetchParts(
+                request,
+                (part, content) -> {
+                  BucketSlice slice = requireNonNull(slicesByIndex.remove(part.index()));
+                  addContent(request, part, content, slice);
+                  return consumer.test(slice);
+                },
+                replyMemory,
+                context);
       }
-      allSlices.addAll(slices);
     }
-    boolean _ = FastPath.BUCKET_SLICES.recordUseIf(!allSlices.isEmpty() && !isLoad(scan));
-    return new BucketSliceScan(
-        scanService.openScan(scan, List.of(), Map.of(), Map.of(), context), allSlices);
   }
 
   private static int[][] listAddedPositions(FileList files) {
@@ -181,13 +250,20 @@ final class SliceClient {
     return positions;
   }
 
-  /** Completes {@code slices}, which lack the parts of {@code request}. */
-  private void fetchSlices(FetchSlices request, List<BucketSlice> slices, TaskContext context) {
+  /**
+   * Passes each part of {@code request} to {@code consumer} once, and returns false as soon as that
+   * does. One fetch is always in flight, and more while {@code replyMemory} covers them.
+   */
+  private boolean fetchParts(FetchSlices request, BiPredicate<FetchSlices.Part, FetchSlices.Content> consumer, MemoryReservation replyMemory, TaskContext context) {
     Deque<Fetch> pending = planFetches(request, Set.of(), context);
     List<RunningFetch> running = new ArrayList<>();
     int maxRunningCount = request.isLoad() ? MAX_LOAD_FETCH_COUNT : MAX_QUERY_FETCH_COUNT;
+    long maxReplyBytes = context.getMemoryPool().getLimitBytes() / REPLY_MEMORY_RATIO;
     while (!pending.isEmpty() || !running.isEmpty()) {
-      while (!pending.isEmpty() && running.size() < maxRunningCount) {
+      while (!pending.isEmpty()
+          && running.size() < maxRunningCount
+          && running.size() * SliceServer.BYTES_PER_REPLY <= maxReplyBytes
+          && replyMemory.tryResize(running.size() * SliceServer.BYTES_PER_REPLY)) {
         running.add(startFetch(pending.removeFirst()));
       }
       RunningFetch ended = awaitAny(running, context);
@@ -205,7 +281,9 @@ final class SliceClient {
       List<FetchSlices.Content> contents = Completions.join(ended.reply());
       List<FetchSlices.Part> parts = fetch.request().parts();
       for (int i = 0; i < contents.size(); i++) {
-        addContent(request, parts.get(i), contents.get(i), slices.get(parts.get(i).index()));
+        if (!consumer.test(parts.get(i), contents.get(i))) {
+          return false;
+        }
         MorselScheduler.yieldIfPreempted();
       }
       if (contents.size() < parts.size()) {
@@ -216,6 +294,7 @@ final class SliceClient {
                 fetch.isRetry()));
       }
     }
+    return true;
   }
 
   private Deque<Fetch> planFetches(
@@ -282,11 +361,13 @@ final class SliceClient {
   private void addContent(
       FetchSlices request, FetchSlices.Part part, FetchSlices.Content content, BucketSlice slice) {
     if (part.needsRows()) {
+      // Running tasks retain the slices that they have found, so a query evicts none.
+      boolean fits = request.isLoad() || cache.hasRoomFor(SliceServer.countBytes(content.rowPages()));
       // A holder that the purge has yet to reach may have sent erased rows.
       slice.addRows(
           request.listPageFields(part.fields()),
           content.rowPages(),
-          !caches.precedesPurge(request.statement().startSequence()));
+          fits && !caches.precedesPurge(request.statement().startSequence()));
     }
     if (part.needsDeletedPositions()) {
       slice.addDeletedPositions(content.deletedPages());

@@ -33,6 +33,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -44,6 +45,10 @@ import java.util.stream.Stream;
  */
 final class SliceServer implements ManagedCache {
   private static final int MAX_REPLY_BYTES = 2 << 20;
+
+  /** An estimate: a reply ends with the slice that exceeds its limit. */
+  static final long BYTES_PER_REPLY = 2L * MAX_REPLY_BYTES;
+
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(5);
 
   /** Runs a job of a statement on the node's pool, and waits for it. */
@@ -67,6 +72,13 @@ final class SliceServer implements ManagedCache {
   private final FileDirectory fileDirectory;
   private final JobRunner jobs;
 
+  /**
+   * Bounds the replies that are being built for queries. Those must succeed while operators, which
+   * can spill, hold all query memory.
+   */
+  private final Semaphore queryPermits =
+      new Semaphore(Math.clamp(HeapShare.DIVIDED_FILES.getBytes() / BYTES_PER_REPLY, 2, 16), true);
+
   /** In the order of access. A new file is always admitted, or each request would divide it. */
   @GuardedBy("this")
   private final LinkedHashMap<Key, DividedFile> dividedFiles = new LinkedHashMap<>(16, 0.75f, true);
@@ -85,6 +97,18 @@ final class SliceServer implements ManagedCache {
   }
 
   List<FetchSlices.Content> readSlices(FetchSlices request) {
+    if (request.isLoad()) {
+      return readParts(request);
+    }
+    queryPermits.acquireUninterruptibly();
+    try {
+      return readParts(request);
+    } finally {
+      queryPermits.release();
+    }
+  }
+
+  private List<FetchSlices.Content> readParts(FetchSlices request) {
     List<FetchSlices.Content> contents = new ArrayList<>();
     long byteCount = 0;
     for (FetchSlices.Part part : request.parts()) {
@@ -213,12 +237,13 @@ final class SliceServer implements ManagedCache {
                   List.of(keyColumn),
                   List.of()),
               readsAllBuckets ? request.bucketCount() : 1,
+              request.isLoad(),
               context);
         });
   }
 
   private static List<List<byte[]>> writePages(
-      BatchSource rows, Exchange exchange, int bucketCount, TaskContext context) {
+      BatchSource rows, Exchange exchange, int bucketCount, boolean isLoad, TaskContext context) {
     List<List<byte[]>> pagesByBucket =
         Stream.<List<byte[]>>generate(ArrayList::new).limit(bucketCount).toList();
     try (MemoryReservation memory = context.getMemoryPool().createReservation()) {
@@ -227,7 +252,9 @@ final class SliceServer implements ManagedCache {
               exchange,
               bucketCount,
               (page, bucket) -> {
-                memory.resize(memory.getBytes() + page.length);
+                if (isLoad) {
+                  memory.resize(memory.getBytes() + page.length);
+                }
                 pagesByBucket.get(bucket).add(page);
               });
       BatchSource.Reader reader = rows.openReader();
@@ -262,7 +289,7 @@ final class SliceServer implements ManagedCache {
         .getFirst();
   }
 
-  private static long countBytes(List<byte[]> pages) {
+  static long countBytes(List<byte[]> pages) {
     return pages.stream().mapToLong(page -> page.length).sum();
   }
 }

@@ -188,6 +188,11 @@ public final class ByteBoundedCache {
     return entries.policy().eviction().orElseThrow().weightedSize().orElseThrow();
   }
 
+  /** Returns whether {@code bytes} more would evict nothing. */
+  public boolean hasRoomFor(long bytes) {
+    return getRetainedBytes() + bytes <= getLimitBytes();
+  }
+
   /** Returns null if {@code key} is not cached. */
   public <V> @Nullable V find(Key<V> key) {
     return key.getValueClass().cast(entries.getIfPresent(key));

@@ -101,7 +101,6 @@ public final class BucketSlice {
   private final @Nullable Column[] columns;
   private @Nullable SliceRows rows;
   private @Nullable RoaringBitmap deletedRows;
-  private boolean hasFetchedRows;
 
   /**
    * Looks up {@code fields} of a slice.
@@ -131,6 +130,10 @@ public final class BucketSlice {
         key -> key instanceof PartKey<?> part && part.slice().bucketCount() != bucketCount);
   }
 
+  public boolean isComplete() {
+    return !needsRows() && !needsDeletedPositions();
+  }
+
   public boolean needsRows() {
     return rows == null || Arrays.asList(columns).contains(null);
   }
@@ -157,7 +160,6 @@ public final class BucketSlice {
    * @param pages all rows of the slice, in the order of their positions
    */
   public void addRows(List<Field> pageFields, List<byte[]> pages, boolean mayCache) {
-    hasFetchedRows = true;
     List<Batch> batches = pages.stream().map(BatchCodec::decode).toList();
     if (rows == null) {
       rows =
@@ -234,10 +236,6 @@ public final class BucketSlice {
         : new Chunk(packer.pack(column, rowCount), 0);
   }
 
-  boolean hasFetchedRows() {
-    return hasFetchedRows;
-  }
-
   int getRowCount() {
     return requireNonNull(rows).getRowCount();
   }
@@ -251,7 +249,7 @@ public final class BucketSlice {
   }
 
   /** Returns what the complete slice weighs in the cache. */
-  long getRetainedBytes() {
+  public long getRetainedBytes() {
     long byteCount =
         requireNonNull(rows).getRetainedBytes()
             + (1L + columns.length) * ByteBoundedCache.ENTRY_OVERHEAD_BYTES;

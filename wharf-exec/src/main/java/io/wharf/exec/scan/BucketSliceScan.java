@@ -8,6 +8,8 @@ import io.wharf.vector.BatchSink;
 import io.wharf.vector.BatchSource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** One task's share of a scan, as the {@link BucketSlice}s of its buckets. Thread-safe. */
 public final class BucketSliceScan implements BatchSource {
@@ -16,31 +18,57 @@ public final class BucketSliceScan implements BatchSource {
 
   private record SliceChunk(BucketSlice slice, int index, int rowCount) {}
 
+  /** The slices that the cache lacks. */
+  public interface MissingSlices {
+    /**
+     * Passes each slice to {@code consumer} as soon as it is complete, and retains none. Returns
+     * false as soon as {@code consumer} does.
+     */
+    boolean readSlices(Predicate<BucketSlice> consumer);
+  }
+
   private final TableScan scan;
-  private final List<BucketSlice> slices;
+  private final ScanStatistics sliceStatistics;
+
+  /** Null if there are none. They are the first morsel, since it takes the longest. */
+  private final @Nullable MissingSlices missingSlices;
+
   private final List<List<SliceChunk>> morsels = new ArrayList<>();
 
   /**
-   * Creates a scan of complete {@code slices}, which have the fields of all of its columns.
+   * Creates a scan of complete {@code slices} and of {@code missingSlices}, which have the fields of all of its columns.
    *
    * @param scan has no files, and provides the filter
+   * @param sliceStatistics the counts and sizes of all slices
    */
-  public BucketSliceScan(TableScan scan, List<BucketSlice> slices) {
+  public BucketSliceScan(TableScan scan, List<BucketSlice> slices, @Nullable MissingSlices missingSlices, ScanStatistics sliceStatistics) {
     this.scan = scan;
-    this.slices = slices;
+    this.missingSlices = missingSlices;
+    this.sliceStatistics = sliceStatistics;
+    if (missingSlices != null) {
+      morsels.add(List.of());
+    }
     int morselWeight = BucketSlice.CHUNK_ROWS;
     for (BucketSlice slice : slices) {
-      for (int index = 0; (long) index * BucketSlice.CHUNK_ROWS < slice.getRowCount(); index++) {
-        int rowCount =
-            Math.min(BucketSlice.CHUNK_ROWS, slice.getRowCount() - index * BucketSlice.CHUNK_ROWS);
-        if (morselWeight + rowCount > BucketSlice.CHUNK_ROWS) {
+      for (SliceChunk chunk : listChunks(slice)) {
+        if (morselWeight + chunk.rowCount() > BucketSlice.CHUNK_ROWS) {
           morsels.add(new ArrayList<>());
           morselWeight = 0;
         }
-        morsels.getLast().add(new SliceChunk(slice, index, rowCount));
-        morselWeight += Math.max(MIN_CHUNK_WEIGHT, rowCount);
+        morsels.getLast().add(chunk);
+        morselWeight += Math.max(MIN_CHUNK_WEIGHT, chunk.rowCount());
       }
     }
+  }
+
+  private static List<SliceChunk> listChunks(BucketSlice slice) {
+    List<SliceChunk> chunks = new ArrayList<>(1);
+    for (int index = 0; (long) index * BucketSlice.CHUNK_ROWS < slice.getRowCount(); index++) {
+      int rowCount =
+          Math.min(BucketSlice.CHUNK_ROWS, slice.getRowCount() - index * BucketSlice.CHUNK_ROWS);
+      chunks.add(new SliceChunk(slice, index, rowCount));
+    }
+    return chunks;
   }
 
   @Override
@@ -51,29 +79,26 @@ public final class BucketSliceScan implements BatchSource {
   @Override
   public Reader openReader() {
     SegmentFilter filter = new SegmentFilter(scan);
-    return (morselIndex, sink) -> {
-      scan.context.checkCanceled();
-      ScanWorkspace workspace = ScanWorkspace.acquire();
-      boolean needsInput = true;
-      for (SliceChunk chunk : morsels.get(morselIndex)) {
-        needsInput = needsInput && readChunk(chunk, filter, workspace, sink);
-      }
-      workspace.release();
-      return needsInput;
-    };
+    return (morselIndex, sink) ->
+        morselIndex == 0 && missingSlices != null
+            ? missingSlices.readSlices(slice -> readChunks(listChunks(slice), filter, sink))
+            : readChunks(morsels.get(morselIndex), filter, sink);
+  }
+
+  private boolean readChunks(List<SliceChunk> chunks, SegmentFilter filter, BatchSink sink) {
+    scan.context.checkCanceled();
+    ScanWorkspace workspace = ScanWorkspace.acquire();
+    boolean needsInput = true;
+    for (SliceChunk chunk : chunks) {
+      needsInput = needsInput && readChunk(chunk, filter, workspace, sink);
+    }
+    workspace.release();
+    return needsInput;
   }
 
   /** Returns the work of the morsels that have been read. */
   public ScanStatistics getStatistics() {
-    long byteCount = 0;
-    long fetchedCount = 0;
-    for (BucketSlice slice : slices) {
-      // Only a load, which has no outputs, needs the sizes.
-      byteCount += scan.outputIndexes.length == 0 ? slice.getRetainedBytes() : 0;
-      fetchedCount += slice.hasFetchedRows() ? 1 : 0;
-    }
-    return scan.getStatistics()
-        .add(new ScanStatistics(0, 0, 0, 0, 0, 0, slices.size(), fetchedCount, byteCount));
+    return scan.getStatistics().add(sliceStatistics);
   }
 
   private boolean readChunk(

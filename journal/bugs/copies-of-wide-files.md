@@ -14,7 +14,6 @@ A statement is charged before its files are parsed, each coordinator submits one
 
 **Cost.** Cold fetches of a worker wait for each other. A stalled read of a manifest is no longer hedged by the next probe.
 
-**Open.** A task's reply is charged only once its statement's tasks have all ended. Many loads that each return nearly the whole limit at the same moment could still exhaust the heap, unless replies waited on the worker.
-That was not reproduced after the fix: 24 concurrent loads of 500 files with 200 columns gave 53200 or succeeded, in two runs on 256 MiB.
+A task's reply was still charged late, which is [a separate bug](task-replies-fill-heap.md).
 
 **Tests:** `large_commit_crashes_follower.py`, `CommitRouterTest` and `FileMetadataLimitTest.chargesAStatementsFilesBeforeItParsesThem`.

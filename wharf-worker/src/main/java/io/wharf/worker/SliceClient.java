@@ -46,7 +46,8 @@ import java.util.stream.IntStream;
  * files. Thread-safe.
  *
  * <p>Invariant: a query needs no other worker. If a holder fails or is late, the next one is asked,
- * and then this node reads the file itself. A background load fails instead. A query scans each fetched slice at once and drops it, so its memory does not grow with what the cache lacks.
+ * and then this node reads the file itself. A background load fails instead. A query scans each
+ * fetched slice at once and drops it, so its memory does not grow with what the cache lacks.
  */
 final class SliceClient {
   private static final int MAX_QUERY_FETCH_COUNT = 32;
@@ -254,7 +255,11 @@ final class SliceClient {
    * Passes each part of {@code request} to {@code consumer} once, and returns false as soon as that
    * does. One fetch is always in flight, and more while {@code replyMemory} covers them.
    */
-  private boolean fetchParts(FetchSlices request, BiPredicate<FetchSlices.Part, FetchSlices.Content> consumer, MemoryReservation replyMemory, TaskContext context) {
+  private boolean fetchParts(
+      FetchSlices request,
+      BiPredicate<FetchSlices.Part, FetchSlices.Content> consumer,
+      MemoryReservation replyMemory,
+      TaskContext context) {
     Deque<Fetch> pending = planFetches(request, Set.of(), context);
     List<RunningFetch> running = new ArrayList<>();
     int maxRunningCount = request.isLoad() ? MAX_LOAD_FETCH_COUNT : MAX_QUERY_FETCH_COUNT;
@@ -362,7 +367,8 @@ final class SliceClient {
       FetchSlices request, FetchSlices.Part part, FetchSlices.Content content, BucketSlice slice) {
     if (part.needsRows()) {
       // Running tasks retain the slices that they have found, so a query evicts none.
-      boolean fits = request.isLoad() || cache.hasRoomFor(SliceServer.countBytes(content.rowPages()));
+      boolean fits =
+          request.isLoad() || cache.hasRoomFor(SliceServer.countBytes(content.rowPages()));
       // A holder that the purge has yet to reach may have sent erased rows.
       slice.addRows(
           request.listPageFields(part.fields()),

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
-import io.wharf.exec.copy.RejectedRow;
 import io.wharf.protocol.task.AttemptId;
 import io.wharf.protocol.task.RunTask;
 import io.wharf.protocol.task.TaskOutput;
@@ -13,7 +12,6 @@ import io.wharf.rpc.Clock;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.rpc.NodeUnreachableException;
 import io.wharf.rpc.WorkerState;
-import io.wharf.table.commit.FileMetadataLimit;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -53,10 +51,9 @@ final class QueryStateMachine {
   private final HedgingPolicy hedging;
   private final SplitStealer stealer;
   private final Clock clock;
+  private final ReplyMemory replyMemory = new ReplyMemory();
   private int nextAttemptNumber;
   private long runningStageCount;
-  private long encodedFileBytes;
-  private long rejectedRowBytes;
 
   QueryStateMachine(
       List<Stage> stages,
@@ -305,10 +302,7 @@ final class QueryStateMachine {
         reply.output() instanceof TaskOutput.Results results && !results.finished()
             ? attempt
             : null;
-    reply.output().encodedFiles().forEach(file -> encodedFileBytes += file.length);
-    FileMetadataLimit.requireStatementFits(encodedFileBytes);
-    rejectedRowBytes += RejectedRow.estimateHeapBytes(reply.rejectedRows());
-    RejectedRow.requireStatementFits(rejectedRowBytes);
+    replyMemory.addReply(reply);
     if (reply.output() instanceof TaskOutput.Exchanged exchanged) {
       task.keySets = exchanged.keySets();
     }
@@ -422,6 +416,7 @@ final class QueryStateMachine {
 
   /** Cancels what still runs, and frees the output that nodes hold. */
   void releaseAll() {
+    replyMemory.close();
     releaseTasks(stages.stream().flatMap(stage -> stage.tasks.stream()).toList());
   }
 

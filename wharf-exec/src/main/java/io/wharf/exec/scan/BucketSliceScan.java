@@ -36,12 +36,17 @@ public final class BucketSliceScan implements BatchSource {
   private final List<List<SliceChunk>> morsels = new ArrayList<>();
 
   /**
-   * Creates a scan of complete {@code slices} and of {@code missingSlices}, which have the fields of all of its columns.
+   * Creates a scan of complete {@code slices} and of {@code missingSlices}, which have the fields
+   * of all of its columns.
    *
    * @param scan has no files, and provides the filter
    * @param sliceStatistics the counts and sizes of all slices
    */
-  public BucketSliceScan(TableScan scan, List<BucketSlice> slices, @Nullable MissingSlices missingSlices, ScanStatistics sliceStatistics) {
+  public BucketSliceScan(
+      TableScan scan,
+      List<BucketSlice> slices,
+      @Nullable MissingSlices missingSlices,
+      ScanStatistics sliceStatistics) {
     this.scan = scan;
     this.missingSlices = missingSlices;
     this.sliceStatistics = sliceStatistics;

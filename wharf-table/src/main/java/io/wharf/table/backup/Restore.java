@@ -78,16 +78,17 @@ public final class Restore {
     Snapshot restored =
         PortableSnapshots.rebase(erased, environment.createId(), erased.getSequence());
     // Another run may have finished meanwhile, and nodes may be using its result.
-    StoreContent.claim(target, Envelope.RESTORE_MARKER, saved.getWarehouseId());
-    storedNames.removeAll(ReachableObjects.of(restored).getNames());
-    environment.runInParallel(List.copyOf(storedNames), target::delete);
+    byte[] marker = StoreContent.claim(target, Envelope.RESTORE_MARKER, saved.getWarehouseId());
     registerResidualDirectories(target, restored);
     FormerNodes.copyNodes(erasureSource == null ? backup : erasureSource, target);
     DirectoryRecords.copyRecords(backup, target);
     if (erasureSource != null) {
       DirectoryRecords.copyRecords(erasureSource, target);
     }
-    LogStore.createLog(environment, restored);
+    LogStore.createLog(environment, restored, marker);
+    // Until now, another run could have finished with these objects.
+    storedNames.removeAll(ReachableObjects.of(restored).getNames());
+    environment.runInParallel(List.copyOf(storedNames), target::delete);
     return new CopyReport(restored, objects.getNames().size(), pass.getByteCount(), warnings);
   }
 

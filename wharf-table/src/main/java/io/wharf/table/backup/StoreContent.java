@@ -1,5 +1,6 @@
 package io.wharf.table.backup;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.storage.ObjectStore;
@@ -55,8 +56,12 @@ enum StoreContent {
         SqlState.CONFIG_FILE_ERROR, "%s holds %s: expected %s", role, description, expected);
   }
 
-  /** Marks an empty store, or checks that an earlier run marked it for the same warehouse. */
-  static void claim(ObjectStore target, Envelope marker, UUID warehouseId) throws IOException {
+  /**
+   * Marks an empty store, or checks that an earlier run marked it for the same warehouse. Returns
+   * the first slot, to which {@link LogStore#createLog} may have appended.
+   */
+  @CanIgnoreReturnValue
+  static byte[] claim(ObjectStore target, Envelope marker, UUID warehouseId) throws IOException {
     byte[] expected = marker.wrap(ValueCodec.encodeUuid(warehouseId));
     if (identify(target) == NOTHING) {
       List<ObjectStore.ObjectInfo> objects =
@@ -72,12 +77,14 @@ enum StoreContent {
       }
       target.putIfAbsent(SlotNames.FIRST_NAME, expected);
     }
-    if (!Arrays.equals(target.get(SlotNames.FIRST_NAME), expected)) {
+    byte[] slot = target.get(SlotNames.FIRST_NAME);
+    if (slot == null || !Arrays.equals(Arrays.copyOf(slot, expected.length), expected)) {
       throw identify(target)
           .createError(
               "the target",
               "an empty store, or this command's earlier output for warehouse " + warehouseId);
     }
+    return slot;
   }
 
   /** Returns the sequence of a backup's snapshot, or null if the backup is incomplete. */

@@ -3,6 +3,7 @@ package io.wharf.table.log;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.storage.ObjectStore;
@@ -17,11 +18,13 @@ import io.wharf.table.model.StatementSummary;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Rebuilds snapshots from the log's checkpoints and entries, and stores checkpoints. Thread-safe.
@@ -66,18 +69,63 @@ public final class LogStore {
     return decoder;
   }
 
-  /** Starts a log at {@code snapshot}, in a store that no node can open yet. */
-  public static void createLog(Environment environment, Snapshot snapshot) throws IOException {
+  /**
+   * Starts a log at {@code snapshot} if the first slot still holds {@code marker}, and otherwise
+   * throws 55000.
+   *
+   * <p>Invariant: a run that resumes after another has finished changes nothing that the other's
+   * log needs. So a run first appends its warehouse id to the marker, after which no earlier run
+   * can finish, and it replaces only what it has read before that.
+   */
+  public static void createLog(Environment environment, Snapshot snapshot, byte[] marker)
+      throws IOException {
     ObjectStore store = environment.store();
-    for (String prefix : List.of(CHECKPOINT_PREFIX, CheckpointParts.PREFIX)) {
-      environment.runInParallel(store.list(prefix), object -> store.delete(object.name()));
+    String name = getCheckpointName(snapshot.getSequence());
+    byte[] earlierCheckpoint = store.get(name);
+    NavigableSet<Long> earlierSequences = listCheckpoints(store);
+    byte[] ownMarker =
+        ByteString.copyFrom(marker)
+            .concat(ValueCodec.encodeUuid(snapshot.getWarehouseId()).toByteString())
+            .toByteArray();
+    replaceForRestore(store, SlotNames.FIRST_NAME, marker, ownMarker);
+    Long laterSequence = earlierSequences.higher(snapshot.getSequence());
+    if (laterSequence != null) {
+      throw WharfException.format(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "an interrupted restore reached version %d, but this one only %d: repeat it with the same sources, or use an empty store",
+          laterSequence,
+          snapshot.getSequence());
     }
-    writeCheckpoint(store, new CheckpointParts(environment), snapshot);
+    replaceForRestore(
+        store,
+        name,
+        earlierCheckpoint,
+        encodeCheckpoint(new CheckpointParts(environment), snapshot));
     Stored.Entry.Builder entry =
         SlotNames.parseFirstEntry(encodeFirstEntry(environment, snapshot.getWarehouseId()))
             .toBuilder()
             .setBaseSequence(snapshot.getSequence());
-    store.put(SlotNames.FIRST_NAME, List.of(ByteBuffer.wrap(Envelope.ENTRY.wrap(entry.build()))));
+    replaceForRestore(store, SlotNames.FIRST_NAME, ownMarker, Envelope.ENTRY.wrap(entry.build()));
+    store.deleteAll(
+        earlierSequences.headSet(snapshot.getSequence()).stream()
+            .map(LogStore::getCheckpointName)
+            .toList());
+  }
+
+  /** {@code expected} is null for an absent object. */
+  private static void replaceForRestore(
+      ObjectStore store, String name, byte @Nullable [] expected, byte[] content)
+      throws IOException {
+    boolean isWritten =
+        expected == null
+            ? store.putIfAbsent(name, content)
+            : store.replaceIfEqual(name, expected, content);
+    if (!isWritten && !Arrays.equals(store.get(name), content)) {
+      throw WharfException.format(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "another restore into the target has written \"%s\" meanwhile, so this one has stopped",
+          name);
+    }
   }
 
   private static byte[] encodeFirstEntry(Environment environment, UUID warehouseId) {
@@ -164,6 +212,10 @@ public final class LogStore {
   }
 
   public NavigableSet<Long> listCheckpoints() throws IOException {
+    return listCheckpoints(store);
+  }
+
+  private static NavigableSet<Long> listCheckpoints(ObjectStore store) throws IOException {
     NavigableSet<Long> sequences = new TreeSet<>();
     for (ObjectStore.ObjectInfo object : store.list(CHECKPOINT_PREFIX)) {
       String suffix = object.name().substring(CHECKPOINT_PREFIX.length());
@@ -175,14 +227,15 @@ public final class LogStore {
   }
 
   public void writeCheckpoint(Snapshot snapshot) throws IOException {
-    writeCheckpoint(store, parts, snapshot);
-  }
-
-  private static void writeCheckpoint(ObjectStore store, CheckpointParts parts, Snapshot snapshot)
-      throws IOException {
     store.put(
         getCheckpointName(snapshot.getSequence()),
-        List.of(ByteBuffer.wrap(Envelope.CHECKPOINT.wrap(parts.writeParts(snapshot).build()))));
+        List.of(ByteBuffer.wrap(encodeCheckpoint(parts, snapshot))));
+  }
+
+  /** Also stores the parts that the checkpoint names. */
+  private static byte[] encodeCheckpoint(CheckpointParts parts, Snapshot snapshot)
+      throws IOException {
+    return Envelope.CHECKPOINT.wrap(parts.writeParts(snapshot).build());
   }
 
   /**

@@ -92,7 +92,7 @@ class RemoteAppendTest {
     store.delete(names.getName(1));
     Environment environment = Environment.createSystem(store, Runnable::run);
     // This makes the log a restored one.
-    LogStore.createLog(environment, leader.getLatest());
+    LogStore.createLog(environment, leader.getLatest(), store.getExisting(SlotNames.FIRST_NAME));
     CommitLog restored = openLog();
     assertThat(tryAppendEntry(restored)).isTrue();
     UUID id = names.warehouseId();

@@ -2,7 +2,9 @@ package io.wharf.tests.guarantees;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.wharf.error.WharfException;
 import io.wharf.storage.AdoptingObjectStore;
 import io.wharf.storage.ExternalFiles;
 import io.wharf.storage.ForwardingObjectStore;
@@ -14,13 +16,18 @@ import io.wharf.table.backup.Backup;
 import io.wharf.table.backup.CopyReport;
 import io.wharf.table.backup.Restore;
 import io.wharf.table.backup.Verifier;
+import io.wharf.table.format.Envelope;
 import io.wharf.table.gc.RetainedObjects;
 import io.wharf.table.log.CheckpointParts;
 import io.wharf.table.log.CommitLog;
 import io.wharf.table.log.Corruption;
 import io.wharf.table.log.LogStore;
+import io.wharf.table.log.SlotNames;
+import io.wharf.table.log.WarehouseIds;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,8 +37,11 @@ import java.sql.SQLException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
@@ -437,6 +447,48 @@ class BackupTest {
     assertThat(Verifier.verify(restored, true).corruptions()).isEmpty();
   }
 
+  /** Each round stalls the first run before one more of its calls, until it no longer stalls. */
+  @Test
+  void stalledRestoreLeavesResultOfItsRerunIntact() throws IOException {
+    Backup.run(source, backup, false);
+    AtomicReference<UUID> rerunId = new AtomicReference<>();
+    int stallIndex = 0;
+    do {
+      rerunId.set(null);
+      ObjectStore target = new MemoryObjectStore();
+      AtomicInteger remainingCallCount = new AtomicInteger(stallIndex++);
+      InvocationHandler handler =
+          (_, method, arguments) -> {
+            synchronized (target) {
+              if (remainingCallCount.getAndDecrement() == 0 && !hasFirstEntry(target)) {
+                rerunId.set(Restore.run(backup, target, null, false).snapshot().getWarehouseId());
+              }
+              return method.invoke(target, arguments);
+            }
+          };
+      ObjectStore stallingTarget =
+          (ObjectStore)
+              Proxy.newProxyInstance(
+                  getClass().getClassLoader(), new Class<?>[] {ObjectStore.class}, handler);
+
+      Throwable failure = catchThrowable(() -> Restore.run(backup, stallingTarget, null, false));
+
+      assertThat(Verifier.verify(target, true).corruptions()).isEmpty();
+      if (rerunId.get() == null) {
+        assertThat(failure).isNull();
+      } else {
+        assertThat(WarehouseIds.findId(target)).as("call %d", stallIndex).isEqualTo(rerunId.get());
+        assertThat(failure).isInstanceOf(WharfException.class);
+      }
+    } while (rerunId.get() != null);
+    assertThat(stallIndex).isGreaterThan(10);
+  }
+
+  private static boolean hasFirstEntry(ObjectStore store) throws IOException {
+    byte[] slot = store.get(SlotNames.FIRST_NAME);
+    return slot != null && Envelope.ENTRY.hasMagic(slot);
+  }
+
   /** Only history holds the first file, its index and its deletion vector. */
   @Test
   void namesEachObjectThatIsMissingOrCorrupt() throws IOException {
@@ -525,6 +577,15 @@ class BackupTest {
           throw new IOException("injected failure");
         }
         super.put(name, parts);
+      }
+
+      @Override
+      public boolean replaceIfEqual(String name, byte[] expected, byte[] content)
+          throws IOException {
+        if (name.contains(namePart) && Envelope.ENTRY.hasMagic(content)) {
+          throw new IOException("injected failure");
+        }
+        return super.replaceIfEqual(name, expected, content);
       }
     };
   }

@@ -79,7 +79,7 @@ final class PublicationService {
         // Older metadata holds bounds of erased rows, so a purge starts a new series.
         long purgeSequence = getPurgeSequence(snapshot, tableId);
         if (publisher == null
-            || !publisher.isUsable(table, now)
+            || !publisher.isUsable(snapshot, table, now)
             || slot.purgeSequence != purgeSequence) {
           slot.purgeSequence = purgeSequence;
           publisher = new Publisher(store, storeLocation, tableId, executor);

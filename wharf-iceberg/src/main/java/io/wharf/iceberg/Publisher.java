@@ -79,6 +79,7 @@ final class Publisher {
   private final UuidBoundCheck uuidBounds = new UuidBoundCheck();
   private List<String> rootNames = List.of();
   private LeaseTime leaseExpiry = LeaseTime.ZERO;
+  private long leaseSequence;
 
   /** The last ERASE whose rows were still in the published files, or 0. */
   private long publishedEraseSequence;
@@ -96,10 +97,14 @@ final class Publisher {
     this.executor = executor;
   }
 
-  /** Returns false once the lease is so near its expiry that a collector may remove the series. */
-  boolean isUsable(TableState table, LeaseTime now) {
-    return leaseExpiry.hasReached(
-        now.addMillis(getRetentionMillis(table) / RENEWALS_PER_RETENTION + 1));
+  /**
+   * Returns false once a collector may remove the series: its lease is near its expiry, or the
+   * watermark has passed it, which lets a purge revoke it.
+   */
+  boolean isUsable(Snapshot snapshot, TableState table, LeaseTime now) {
+    return snapshot.getWatermark(table.getDefinition().id()).snapshotSequence() <= leaseSequence
+        && leaseExpiry.hasReached(
+            now.addMillis(getRetentionMillis(table) / RENEWALS_PER_RETENTION + 1));
   }
 
   /** Other engines rely on a file's partition, on required columns and on its own statistics. */
@@ -123,6 +128,7 @@ final class Publisher {
     if (leaseExpiry.hasReached(now.addMillis(retentionMillis))) {
       return false;
     }
+    leaseSequence = sequence;
     leaseExpiry = now.addMillis(retentionMillis + retentionMillis / RENEWALS_PER_RETENTION);
     directory.storeObject(
         new PublicationLease(table.getDefinition().id(), sequence, leaseExpiry, seriesId)

@@ -19,7 +19,6 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
@@ -30,6 +29,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.services.s3.model.NoSuchBucketException;
@@ -37,6 +37,8 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** Finds and reads files outside the warehouse. One instance serves a node. Thread-safe. */
 public final class ExternalFiles implements AutoCloseable {
+  private static final int MAX_CONCURRENT_LISTING_COUNT = 32;
+
   /** Stands for files whose locations are lost, so that they are never known to be absent. */
   public static final String UNKNOWN_LOCATION_PREFIX = "/.wharf-unknown/";
 
@@ -269,29 +271,38 @@ public final class ExternalFiles implements AutoCloseable {
    * Returns the {@code locations} that are known to have no file. It lists each S3 directory once.
    */
   public List<String> listAbsentLocations(List<String> locations) throws IOException {
-    List<String> absent = new ArrayList<>();
-    for (Map.Entry<String, List<String>> directory :
-        locations.stream()
-            .filter(location -> !location.startsWith(UNKNOWN_LOCATION_PREFIX))
-            .collect(
-                Collectors.groupingBy(
-                    location -> location.substring(0, location.lastIndexOf('/') + 1)))
-            .entrySet()) {
-      Set<String> remaining = new HashSet<>(directory.getValue());
-      Matcher s3 = S3_LOCATION.matcher(directory.getKey());
-      if (s3.matches()) {
-        removeStoredLocations(s3.group(1), s3.group(2), remaining);
-      } else {
-        remaining.removeIf(location -> !Files.notExists(Path.of(location)));
-      }
-      absent.addAll(remaining);
+    try {
+      return locations.stream()
+          .filter(location -> !location.startsWith(UNKNOWN_LOCATION_PREFIX))
+          .collect(
+              Collectors.groupingBy(
+                  location -> location.substring(0, location.lastIndexOf('/') + 1)))
+          .entrySet()
+          .stream()
+          .gather(
+              Gatherers.mapConcurrent(
+                  MAX_CONCURRENT_LISTING_COUNT,
+                  directory -> selectAbsent(directory.getKey(), directory.getValue())))
+          .flatMap(Set::stream)
+          .toList();
+    } catch (UncheckedIOException e) {
+      throw new IOException(e.getMessage(), e);
     }
-    return absent;
+  }
+
+  private Set<String> selectAbsent(String directory, List<String> locations) {
+    Set<String> remaining = new HashSet<>(locations);
+    Matcher s3 = S3_LOCATION.matcher(directory);
+    if (s3.matches()) {
+      removeStoredLocations(s3.group(1), s3.group(2), remaining);
+    } else {
+      remaining.removeIf(location -> !Files.notExists(Path.of(location)));
+    }
+    return remaining;
   }
 
   /** Removes the {@code locations} under {@code prefix} that have a version, current or not. */
-  private void removeStoredLocations(String bucket, String prefix, Set<String> locations)
-      throws IOException {
+  private void removeStoredLocations(String bucket, String prefix, Set<String> locations) {
     try {
       openBucket(bucket)
           .visitObjects(
@@ -308,7 +319,7 @@ public final class ExternalFiles implements AutoCloseable {
       }
     } catch (IOException e) {
       if (!(e.getCause() instanceof NoSuchBucketException)) {
-        throw e;
+        throw new UncheckedIOException(e);
       }
     }
   }

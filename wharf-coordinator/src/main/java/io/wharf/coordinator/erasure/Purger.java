@@ -272,11 +272,12 @@ public final class Purger {
     List<Change> steps = new ArrayList<>();
     List<PurgeRange> ranges = new ArrayList<>();
     long dueSequence = 0;
+    AbsenceCheck absenceCheck = residualCopies.createAbsenceCheck();
     for (long id : watermarked.getErasures().keySet()) {
       if (tableId.orElse(id) != id) {
         continue;
       }
-      failure.runStep(() -> recheckCopies(id));
+      failure.runStep(() -> recheckCopies(id, absenceCheck));
       List<ErasureBatch> batches =
           watermarked.getErasures(id).stream()
               .filter(batch -> batch.state() == State.REWRITTEN)
@@ -443,11 +444,11 @@ public final class Purger {
         dueSequence);
   }
 
-  private void recheckCopies(long tableId) {
+  private void recheckCopies(long tableId, AbsenceCheck absenceCheck) {
     Snapshot snapshot = commits.getLastKnownSnapshot();
     PurgeRange range = ResidualCopyTracker.findIncompleteRange(snapshot, tableId);
     if (range != null) {
-      commitCopyChanges(snapshot, residualCopies.recheckCopies(snapshot, range));
+      commitCopyChanges(snapshot, residualCopies.recheckCopies(snapshot, range, absenceCheck));
     }
   }
 
@@ -508,7 +509,7 @@ public final class Purger {
   private void requireNoResidualCopy(long tableId, long nowMillis) {
     commits.getMaintenance().expirePurgedHistory(OptionalLong.of(tableId), nowMillis);
     removeExpiredResidualTables();
-    recheckCopies(tableId);
+    recheckCopies(tableId, residualCopies.createAbsenceCheck());
     if (ResidualCopyTracker.findIncompleteRange(commits.getLastKnownSnapshot(), tableId) != null) {
       throw new WharfException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,

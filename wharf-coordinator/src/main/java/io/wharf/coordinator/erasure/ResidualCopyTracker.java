@@ -62,22 +62,27 @@ final class ResidualCopyTracker {
    * Evicts the rows of {@code ranges} on all nodes, and returns the changes to the list of copies.
    */
   List<Change> evictRows(Snapshot snapshot, List<PurgeRange> ranges) {
+    AbsenceCheck check = createAbsenceCheck();
     return evictAfterDeletions(
         snapshot,
         ranges,
-        ranges.stream().map(range -> findDeletedOriginals(snapshot, range)).toList());
+        ranges.stream().map(range -> findDeletedOriginals(snapshot, range, check)).toList());
+  }
+
+  AbsenceCheck createAbsenceCheck() {
+    return new AbsenceCheck(externalFiles::listAbsentLocations);
   }
 
   /**
    * Returns the changes for the copies of {@code range} that were deleted or can be evicted now.
    */
-  List<Change> recheckCopies(Snapshot snapshot, PurgeRange range) {
+  List<Change> recheckCopies(Snapshot snapshot, PurgeRange range, AbsenceCheck check) {
     List<Change> changes = new ArrayList<>();
     Change.RemoveResidualCopies cleared = clearDirectories(snapshot, range);
     if (!cleared.copies().isEmpty()) {
       changes.add(cleared);
     }
-    Change.RemoveResidualCopies deleted = findDeletedOriginals(snapshot, range);
+    Change.RemoveResidualCopies deleted = findDeletedOriginals(snapshot, range, check);
     if (!deleted.copies().isEmpty()) {
       changes.addAll(evictAfterDeletions(snapshot, List.of(range), List.of(deleted)));
     }
@@ -155,7 +160,8 @@ final class ResidualCopyTracker {
   }
 
   /** Logs a failure, after which the originals count as present. */
-  private Change.RemoveResidualCopies findDeletedOriginals(Snapshot snapshot, PurgeRange range) {
+  private Change.RemoveResidualCopies findDeletedOriginals(
+      Snapshot snapshot, PurgeRange range, AbsenceCheck check) {
     List<ResidualCopy> deleted = new ArrayList<>();
     try {
       List<String> locations =
@@ -164,8 +170,7 @@ final class ResidualCopyTracker {
       directories.recordDirectories(locations);
       Set<String> obsolete =
           new TreeSet<>(
-              directories.selectDeleted(
-                  externalFiles.listAbsentLocations(locations), Set.copyOf(locations)));
+              directories.selectDeleted(check.selectAbsent(locations), Set.copyOf(locations)));
       obsolete.addAll(LinkHistory.findLinksToLiveFiles(snapshot, range.tableId(), locations));
       for (String location : obsolete) {
         deleted.add(new ResidualCopy(ResidualCopy.Kind.ADOPTED_FILE, location));

@@ -315,6 +315,7 @@ final class Scenarios {
             options.getEndpoints(),
             options.getDataset(),
             options.dataDirectory,
+            options.shard::publishFile,
             options.readRate,
             options.storeUri,
             Duration.ofSeconds(options.maxReadGapSeconds))) {

@@ -55,6 +55,18 @@ final class ShardOptions {
     }
   }
 
+  /** Returns the location of {@code file} for the nodes, after its upload if there is a bucket. */
+  String publishFile(Path file) {
+    if (bucketUrls.isEmpty()) {
+      return file.toString();
+    }
+    String key = file.getFileName().toString();
+    try (HttpClient client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+      moveFile(client, file, key);
+    }
+    return "s3:/" + bucketUrls.getFirst().getPath() + "/" + key;
+  }
+
   /** Any server accepts the file. This picks the one that keeps it, which saves a second hop. */
   private void moveFile(HttpClient client, Path file, String key) {
     String objectName = bucketUrls.getFirst().getPath().substring(1) + "/" + key;

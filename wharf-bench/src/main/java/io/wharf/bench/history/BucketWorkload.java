@@ -18,6 +18,8 @@ final class BucketWorkload implements Workload {
   private static final int CUSTOMER_COUNT = 120_000;
 
   private static final int LARGE_CHANGE_CUSTOMER_COUNT = 20_000;
+
+  /** For each eight workers, since the planner ignores fewer buckets than half of the workers. */
   private static final List<Integer> BUCKET_COUNTS = List.of(4, 4, 8, 6);
 
   /** Each returns the number of consistent customers, and the number of all that it found. */
@@ -29,6 +31,7 @@ final class BucketWorkload implements Workload {
           "SELECT count(*) FILTER (WHERE e.amount = c.amount), count(*) FROM history_postings e JOIN history_customers c USING (customer) WHERE side = 1");
 
   private final Recorder recorder;
+  private int bucketFactor;
 
   BucketWorkload(Recorder recorder) {
     this.recorder = recorder;
@@ -36,7 +39,15 @@ final class BucketWorkload implements Workload {
 
   @Override
   public void createTables(RecordingSession session) throws SQLException {
-    String options = "WITH (partitioning = 'bucket(customer, 4)', sorted_by = 'customer') AS ";
+    String workerCount =
+        session
+            .query("SELECT count(*) FROM system.nodes WHERE role = 'worker'")
+            .getFirst()
+            .getFirst();
+    bucketFactor = Math.max(1, Math.ceilDiv(Integer.parseInt(workerCount), 8));
+    String options =
+        "WITH (partitioning = 'bucket(customer, %d)', sorted_by = 'customer') AS "
+            .formatted(bucketFactor * BUCKET_COUNTS.getFirst());
     session.replaceTable(
         "history_customers",
         options
@@ -52,7 +63,7 @@ final class BucketWorkload implements Workload {
   public List<Actor> getActors() {
     return List.of(
         Actor.of(600, BucketWorkload::runChange),
-        Actor.of(20_000, BucketWorkload::runReclustering),
+        Actor.of(20_000, this::runReclustering),
         new Actor(2000, Map.of("wharf.result_cache", "off"), this::runAudit),
         Actor.of(4000, this::runAudit));
   }
@@ -127,9 +138,9 @@ final class BucketWorkload implements Workload {
         });
   }
 
-  private static void runReclustering(RecordingSession session) {
+  private void runReclustering(RecordingSession session) {
     ThreadLocalRandom random = ThreadLocalRandom.current();
-    int bucketCount = BUCKET_COUNTS.get(random.nextInt(BUCKET_COUNTS.size()));
+    int bucketCount = bucketFactor * BUCKET_COUNTS.get(random.nextInt(BUCKET_COUNTS.size()));
     Map<String, String> partitioningsByTable =
         random.nextBoolean()
             ? Map.of(

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**
@@ -62,10 +63,12 @@ final class ContentionWorkload implements Workload {
 
   private final Recorder recorder;
   private final Path dataDirectory;
+  private final Function<Path, String> filePublisher;
   private final AtomicLong lastId = new AtomicLong();
   private final Map<Long, Outcome> outcomesById = new ConcurrentHashMap<>();
 
-  ContentionWorkload(Recorder recorder, Path dataDirectory) {
+  ContentionWorkload(Recorder recorder, Path dataDirectory, Function<Path, String> filePublisher) {
+    this.filePublisher = filePublisher;
     this.recorder = recorder;
     this.dataDirectory = dataDirectory;
   }
@@ -168,8 +171,9 @@ final class ContentionWorkload implements Workload {
       Files.writeString(file, content.formatted(step.id(), step.counter(), TRANSACTION_AMOUNT));
       session.execute(
           "INSERT INTO history_shared_receipts SELECT * FROM read_csv('%s')"
-              .formatted(file.toString().replace("'", "''")));
+              .formatted(filePublisher.apply(file).replace("'", "''")));
       Files.writeString(file, content.formatted(0, step.counter(), TRANSACTION_AMOUNT));
+      String _ = filePublisher.apply(file);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

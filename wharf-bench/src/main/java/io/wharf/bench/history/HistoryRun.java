@@ -20,6 +20,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -50,6 +51,7 @@ public final class HistoryRun implements AutoCloseable {
    *
    * @param endpoints one URL for each coordinator
    * @param dataDirectory for the generated files, which the nodes must be able to read
+   * @param filePublisher returns the location at which the nodes read a file that the run rewrites
    * @param readRate the dashboard queries per second on two coordinators; other frequent statements
    *     scale with it
    * @param storeUri the store's directory, or the URL of a simulated store's bucket; if empty,
@@ -60,6 +62,7 @@ public final class HistoryRun implements AutoCloseable {
       Endpoints endpoints,
       Dataset dataset,
       Path dataDirectory,
+      Function<Path, String> filePublisher,
       double readRate,
       Optional<URI> storeUri,
       Duration maxReadGap) {
@@ -74,7 +77,7 @@ public final class HistoryRun implements AutoCloseable {
             new EvolutionWorkload(recorder),
             new ViewWorkload(recorder),
             new StreamWorkload(recorder),
-            new ContentionWorkload(recorder, dataDirectory),
+            new ContentionWorkload(recorder, dataDirectory, filePublisher),
             new BucketWorkload(recorder),
             new DomainWorkload(recorder),
             new BatchWorkload(recorder),

@@ -1,9 +1,12 @@
 package io.wharf.bench.history;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.wharf.bench.history.Call.Category;
 import io.wharf.bench.history.Violation.Promise;
 import java.io.IOException;
 import java.net.URI;
+import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -21,6 +24,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -32,6 +36,8 @@ import java.util.stream.Stream;
 final class MaintenanceWorkload implements Workload {
   private static final String FULL_VACUUM = "VACUUM RETAIN '0 seconds'";
   private static final Pattern OBJECT_NAME = Pattern.compile("data/\\d+/[0-9a-f-]+\\.[a-z]+");
+  private static final Pattern CONTINUATION_TOKEN =
+      Pattern.compile("<NextContinuationToken>([^<]+)");
   private static final int MAX_COLLECTION_COUNT = 10;
   private static final Duration COLLECTION_PAUSE = Duration.ofSeconds(1);
 
@@ -148,6 +154,24 @@ final class MaintenanceWorkload implements Workload {
     return objectName.substring(0, objectName.lastIndexOf('/'));
   }
 
+  private static String readListing(HttpClient client, URI bucketUrl)
+      throws IOException, InterruptedException {
+    StringBuilder listing = new StringBuilder();
+    for (URI url = bucketUrl; ; ) {
+      String page =
+          client
+              .send(HttpRequest.newBuilder(url).build(), HttpResponse.BodyHandlers.ofString())
+              .body();
+      Matcher token = CONTINUATION_TOKEN.matcher(page);
+      if (!token.find()) {
+        return listing.append(page).toString();
+      }
+      listing.append(page);
+      url =
+          URI.create(bucketUrl + "?continuation-token=" + URLEncoder.encode(token.group(1), UTF_8));
+    }
+  }
+
   private static Set<String> listObjects(URI uri) throws IOException, InterruptedException {
     String listing;
     if (uri.getScheme() == null) {
@@ -157,10 +181,7 @@ final class MaintenanceWorkload implements Workload {
     } else {
       try (HttpClient client =
           HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
-        listing =
-            client
-                .send(HttpRequest.newBuilder(uri).build(), HttpResponse.BodyHandlers.ofString())
-                .body();
+        listing = readListing(client, uri);
       }
     }
     return OBJECT_NAME

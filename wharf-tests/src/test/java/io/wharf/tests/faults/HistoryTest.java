@@ -49,6 +49,7 @@ final class HistoryTest {
             new Endpoints(List.of(cluster.getUrl(0), cluster.getUrl(1)), Map.of()),
             Dataset.ofDefaultCorrections(1, 20_000, 365),
             directory.resolve("generated"),
+            Path::toString,
             DASHBOARD_RATE,
             Optional.of(cluster.getBucketUrl()),
             PROGRESS_TIMEOUT);

@@ -8,7 +8,5 @@
 
 | Symptom | Suspected cause | Script |
 |---|---|---|
-| dbt's table and incremental models get 40001 if their source is written | The commit validates the reads of CREATE TABLE AS | `dbt_models_conflict_with_cdc.py` |
 | Under a second permissive policy, writers of different rows get 40001. A regression | The policies are joined with OR, and `fitsReadSet` accepts a subquery only as a whole conjunct | `second_policy_makes_all_writes_conflict.py` |
 | An unrelated CREATE USER or CREATE TABLE gives 40001 to writes under a policy that reads roles or privileges. A regression | `AccessDigests.computeDigest` covers all roles, and all objects of a role | `unrelated_ddl_aborts_policy_writes.py` |
-| A query that joins a writing WITH to a table gets 40001 if any row of that table changes. A regression | Its reads are now validated, and without a key filter they cover the table | `writing_with_join_conflicts_with_other_keys.py` |

@@ -189,7 +189,7 @@ public final class ModificationRunner {
     if (guard != null) {
       reads.addAll(keyConstraints.predictTombstoneReads(write.scope(), guard));
     }
-    return EraseGuards.removeUnneededGuard(Reservations.reserveReads(write, reads, false));
+    return EraseGuards.removeUnneededGuard(Reservations.reserveReads(write, Reservations.selectReservedReads(write, reads), false));
   }
 
   /** {@code prediction} is null if the write has no reservation. */
@@ -326,7 +326,7 @@ public final class ModificationRunner {
     write.kind().recordEffects(scope);
     List<Change> changes = new ArrayList<>(write.listChanges());
     changes.addAll(declarations);
-    scope.transactions().recordChanges(reads, changes);
+    scope.transactions().recordChanges(scope.transactions().getTransaction().recordSourceReads(reads, write.table()), changes);
   }
 
   private List<Change> planLedgerChanges(ExecutedWrite write) {

@@ -1,5 +1,9 @@
 package io.wharf.coordinator.statement;
 
+import static java.util.Objects.requireNonNull;
+
+import io.wharf.table.commit.SourceReads;
+import java.util.ArrayList;
 import io.wharf.coordinator.access.Authorizer;
 import io.wharf.coordinator.access.SessionUser;
 import io.wharf.coordinator.catalog.SnapshotCatalog;
@@ -64,6 +68,27 @@ final class Reservations {
     return hasReads && (isLong || scope.transactions().isRetryingAfterConflict())
         ? Mode.WHOLE_STATEMENT
         : Mode.NONE;
+  }
+
+  /**
+   * Returns what {@code write} reserves for its {@code reads}. Of the {@link SourceReads}, a first
+   * attempt blocks only the erasures that would make it fail.
+   */
+  static List<ScanRead> selectReservedReads(PlannedWrite write, List<ScanRead> reads) {
+    Transaction transaction = write.scope().transactions().getTransaction();
+    TableDefinition target = write.modification().table();
+    List<ScanRead> reserved = new ArrayList<>(reads);
+    if (!write.scope().transactions().isRetryingAfterConflict()) {
+      reserved.removeIf(read -> transaction.isSourceRead(read, target));
+    }
+    reads.stream()
+        .filter(read -> transaction.isSourceRead(read, target))
+        .map(read -> requireNonNull(write.scope().catalog().findDefinition(read.tableId())))
+        .distinct()
+        .filter(source -> SourceReads.mayMissErasure(source, target))
+        .map(SourceReads::createErasureRead)
+        .forEach(reserved::add);
+    return reserved;
   }
 
   /** Logs or extends the reservation, and then returns {@code write} on a newer snapshot. */

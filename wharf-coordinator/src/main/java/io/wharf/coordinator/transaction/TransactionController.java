@@ -658,16 +658,17 @@ public final class TransactionController {
     if (key == null && !hasChanges()) {
       return;
     }
-    CommitRequest request =
-        addAuditRows(getTransaction().toRequest(write.commandTag(), write.rowCount(), key));
+    getTransaction().setCancellationCheck(cancellation::throwIfRequested);
+    CommitRequest request = null;
     try {
+      request = addAuditRows(getTransaction().toRequest(write.commandTag(), write.rowCount(), key));
       committer.reportVersion(
           committer.commit(request, keyed, getSettings(), cancellation), getSettings());
     } catch (WharfException e) {
       if (e.getSqlState() == SqlState.SERIALIZATION_FAILURE) {
         conflictCount = earlierConflictCount + 1;
         // A user who can write no permanent table must block no writer.
-        if (firstFingerprint != null && getTransaction().hasDurableWrite()) {
+        if (request != null && firstFingerprint != null && getTransaction().hasDurableWrite()) {
           conflictedReads = ConflictedReads.of(firstFingerprint, request);
         }
       }
@@ -698,6 +699,7 @@ public final class TransactionController {
   private void commitRetry(KeyedTransaction retry, Cancellation cancellation) {
     forgetConflicts();
     retry.requireCompleteRetry();
+    getTransaction().setCancellationCheck(cancellation::throwIfRequested);
     committer.commitRetry(
         getTransaction().toRequest("COMMIT", 0, null),
         retry.getFirstRun(),

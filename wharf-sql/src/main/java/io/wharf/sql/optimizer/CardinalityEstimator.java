@@ -73,6 +73,7 @@ public final class CardinalityEstimator {
   private static final double DEFAULT_SERIES_LENGTH = 1000;
   private static final double MAX_DENSE_RANGE_PER_ROW = 2;
   private static final double MAX_ROW_COUNT = 1e100;
+  private static final double MAX_NARROWING_ROW_COUNT = 100_000;
 
   private final Statistics statistics;
   private final List<PlanNode> sharedPlans;
@@ -101,6 +102,15 @@ public final class CardinalityEstimator {
       rowCounts.put(node, rowCount);
     }
     return rowCount;
+  }
+
+  /**
+   * Returns whether the keys of {@code node} should filter the scans that it is joined with, at any
+   * cost. That holds for the rows of a writing WITH, whose statement conflicts with all that it reads.
+   */
+  public boolean narrowsReadSets(PlanNode node) {
+    return PlanNodes.containsMatch(node, part -> part instanceof ExternalInput input && input.isReturning())
+        && estimateRowCount(node) <= MAX_NARROWING_ROW_COUNT;
   }
 
   /** Returns the rows in the files that the filter of {@code scan} does not prune. */

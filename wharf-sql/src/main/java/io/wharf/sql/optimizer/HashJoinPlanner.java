@@ -79,6 +79,13 @@ final class HashJoinPlanner {
         && containsTarget(join.left())) {
       return false;
     }
+    boolean leftNarrowsReads = context.getEstimator().narrowsReadSets(join.left());
+    if (hasKeys
+        && (kind == JoinKind.INNER || kind == JoinKind.SEMI || kind == JoinKind.LEFT || kind == JoinKind.RIGHT)
+        && !containsTarget(join.left())
+        && leftNarrowsReads != context.getEstimator().narrowsReadSets(join.right())) {
+      return leftNarrowsReads;
+    }
     if (hasKeys && kind != JoinKind.FULL && isKept(join.right(), join.left())) {
       return false;
     }

@@ -1,7 +1,10 @@
 package io.wharf.table.commit;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
+import java.util.stream.Stream;
+import java.util.NavigableMap;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.Field;
@@ -27,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * The reads and uncommitted changes of one transaction. One thread uses it at a time.
  *
  * <p>Invariant: they are valid in the base snapshot, so each statement sees that snapshot plus the
- * transaction's own changes, and no row twice.
+ * transaction's own changes, and no row twice. {@link SourceReads} are the exception.
  */
 public final class Transaction {
   /** A point to which the transaction can return. */
@@ -39,6 +42,7 @@ public final class Transaction {
   private List<ScanRead> reads = new ArrayList<>();
   private List<Change> changes = new ArrayList<>();
   private final Set<CatalogRead> catalogReads = new LinkedHashSet<>();
+  private final SourceReads sourceReads = new SourceReads();
   private boolean hasEndedStatement;
   private boolean hasMerged;
   private boolean hasDurableWrite;
@@ -201,6 +205,32 @@ public final class Transaction {
     changes.addAll(effective);
   }
 
+  /** Returns whether {@code read}, of a write to {@code target}, is one of the {@link SourceReads}. */
+  public boolean isSourceRead(ScanRead read, TableDefinition target) {
+    return !pinsSnapshot && SourceReads.isSourceRead(read, target, getBase());
+  }
+
+  /**
+   * Records the {@link SourceReads} among {@code statementReads}, which a write to {@code target} has
+   * made, and returns the others.
+   */
+  public List<ScanRead> recordSourceReads(List<ScanRead> statementReads, TableDefinition target) {
+    List<ScanRead> otherReads = new ArrayList<>();
+    for (ScanRead read : statementReads) {
+      if (!isSourceRead(read, target)) {
+        otherReads.add(read);
+        continue;
+      }
+      memoryListener.accept(read.estimateHeapBytes());
+      if (sourceReads.addRead(read, getBase().getSequence())) {
+        // The source's definition and its watermark are validated in any case.
+        reads.add(
+            ScanRead.ofNoRows(requireNonNull(getBase().findTable(read.tableId())).getDefinition()));
+      }
+    }
+    return otherReads;
+  }
+
   /**
    * Each ALTER holds its table's whole definition, so of a series that only adds or describes
    * columns, the last one suffices.
@@ -309,16 +339,41 @@ public final class Transaction {
    * Returns the request that commits the transaction.
    *
    * @param idempotencyKey null if the client set none
+   * @throws WharfException 40001 if one of the {@link SourceReads} has a conflict that counts
    */
   public CommitRequest toRequest(
       String commandTag, long rowCount, @Nullable IdempotencyKey idempotencyKey) {
+    return createRequest(
+        new StatementSummary(id, commandTag, rowCount, idempotencyKey), validateSourceReads());
+  }
+
+  private CommitRequest createRequest(StatementSummary summary, List<ScanRead> addedReads) {
     return new CommitRequest(
-        new StatementSummary(id, commandTag, rowCount, idempotencyKey),
+        summary,
         getSnapshotSequence(),
-        validatesReads ? List.copyOf(reads) : List.of(),
+        validatesReads ? Stream.concat(reads.stream(), addedReads.stream()).toList() : List.of(),
         List.copyOf(catalogReads),
         List.copyOf(changes),
-        hasMerged && idempotencyKey != null);
+        hasMerged && summary.idempotencyKey() != null);
+  }
+
+  /** Returns the source reads that the commit depends on, after moving them to the base. */
+  private List<ScanRead> validateSourceReads() {
+    List<ScanRead> validated = new ArrayList<>();
+    if (validatesReads && !sourceReads.isEmpty()) {
+      NavigableMap<Long, List<ScanRead>> selected =
+          sourceReads.selectValidatedReads(changes, updateOverlay(), validator.log.getLatest());
+      selected.forEach(
+          (sequence, added) -> {
+            validated.addAll(added);
+            passCommits(
+                new Rebase(id, validated, List.of()),
+                sequence,
+                requireNonNullElse(selected.higherKey(sequence), getSnapshotSequence()),
+                () -> {});
+          });
+    }
+    return validated;
   }
 
   /**
@@ -326,36 +381,46 @@ public final class Transaction {
    */
   public void requireChangesRetained() {
     if (hasChanges()) {
-      new Submission(toRequest("", 0, null), false, null)
+      new Submission(createRequest(new StatementSummary(id, "", 0, null), List.of()), false, null)
           .requireAboveWatermark(validator.log.getLatest());
     }
   }
 
   private void rebase(Snapshot from, Snapshot to) {
     Rebase rebase = new Rebase(id, validatesReads ? reads : List.of(), changes);
-    try {
-      validator.log.visitCommits(
-          from.getSequence(),
-          to.getSequence(),
-          commit -> {
-            cancellationCheck.run();
-            rebase.validateAgainst(commit, validator.loader);
-          });
-      CatalogRead.requireAll(catalogReads, rebase.getChanges(), to);
-      rebase.resolveChecks(validator.checker.withCancellationCheck(cancellationCheck));
-    } catch (IOException | RuntimeException e) {
-      WharfException failure = WharfException.from(e);
-      if (Corruption.isMissingObject(failure)) {
-        requireRetained(rebase.getTableIds(), from.getSequence());
-      }
-      throw failure;
-    }
+    passCommits(
+        rebase,
+        from.getSequence(),
+        to.getSequence(),
+        () -> CatalogRead.requireAll(catalogReads, rebase.getChanges(), to));
     if (validatesReads) {
       reads = rebase.getReads();
     } else {
       hasUnvalidatedReads = true;
     }
     changes = rebase.getChanges();
+  }
+
+  /** {@code catalogCheck} runs before any predicate is evaluated. */
+  private void passCommits(
+      Rebase rebase, long startSequence, long endSequence, Runnable catalogCheck) {
+    try {
+      validator.log.visitCommits(
+          startSequence,
+          endSequence,
+          commit -> {
+            cancellationCheck.run();
+            rebase.validateAgainst(commit, validator.loader);
+          });
+      catalogCheck.run();
+      rebase.resolveChecks(validator.checker.withCancellationCheck(cancellationCheck));
+    } catch (IOException | RuntimeException e) {
+      WharfException failure = WharfException.from(e);
+      if (Corruption.isMissingObject(failure)) {
+        requireRetained(rebase.getTableIds(), startSequence);
+      }
+      throw failure;
+    }
   }
 
   /** Throws 72000 if a collection may have deleted what the commits after {@code sequence} name. */

@@ -198,7 +198,7 @@ class CatalogValidationTest extends InProcessClusterTest {
     String sample = "SELECT id FROM t TABLESAMPLE BERNOULLI (1) REPEATABLE (7) ORDER BY id";
     first.execute("INSERT INTO t SELECT id + 2000, 0 FROM t");
     String expectedIds = first.query(sample);
-    first.execute("BEGIN", "CREATE TABLE u AS " + sample);
+    first.execute("CREATE TABLE u (id integer)", "BEGIN", "INSERT INTO u " + sample);
     long sampledId = first.queryLong("SELECT min(id) FROM u");
     second.execute("OPTIMIZE t");
     String compactedIds = second.query(sample);

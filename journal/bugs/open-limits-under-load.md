@@ -8,5 +8,3 @@
 
 | Symptom | Suspected cause | Script |
 |---|---|---|
-| Under a second permissive policy, writers of different rows get 40001. A regression | The policies are joined with OR, and `fitsReadSet` accepts a subquery only as a whole conjunct | `second_policy_makes_all_writes_conflict.py` |
-| An unrelated CREATE USER or CREATE TABLE gives 40001 to writes under a policy that reads roles or privileges. A regression | `AccessDigests.computeDigest` covers all roles, and all objects of a role | `unrelated_ddl_aborts_policy_writes.py` |

@@ -11,7 +11,7 @@
 
 `ALTER ... OWNER TO` does not extend a policy's recorded owners. If a superuser owns the sources, giving any table to a role would let that role supply the policy's data.
 
-Two further finds are costs of the fixes, and stay, since the old bugs were a leak and a write after a revocation:
+Two further finds were costs of the fixes, and were [fixed later](policies-cause-needless-conflicts.md):
 
 - A subquery under OR, as with a second permissive policy, does not fit a read set, so only the unique key narrows those conflicts.
 - A policy that reads all roles, or a role's privileges, gets 40001 after any CREATE USER, or any new grant to that role. The digest does not know which rows the policy used.

@@ -158,8 +158,9 @@ public record Authorizer(
   }
 
   @Override
-  public void recordAccessLookup(@Nullable String roleName, boolean includesPrivileges) {
-    checkListener.accept(CatalogRead.RoleAccess.of(roleName, includesPrivileges, snapshot));
+  public void recordAccessLookup(@Nullable String roleName, boolean includesPrivileges, @Nullable List<Catalog.Relation> relations) {
+    checkListener.accept(CatalogRead.RoleAccess.of(roleName, includesPrivileges,
+        relations == null ? null : relations.stream().map(Authorizer::identifyRelation).toList(), snapshot));
   }
 
   @Override

@@ -69,7 +69,7 @@ public final class SessionUser {
           if (requirement instanceof CatalogRead.RoleAccess lookup) {
             reads.add(
                 CatalogRead.RoleAccess.of(
-                    lookup.roleName(), lookup.includesPrivileges(), committed));
+                    lookup.roleName(), lookup.includesPrivileges(), lookup.relations(), committed));
           } else if (requirement.holdsIn(committed)
               // An administrator copies default privileges from the pinned snapshot.
               || (requirement instanceof CatalogRead.DefaultGrant && requirement.holdsIn(base))) {

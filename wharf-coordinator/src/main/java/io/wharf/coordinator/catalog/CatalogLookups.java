@@ -1,5 +1,9 @@
 package io.wharf.coordinator.catalog;
 
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Queue;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.binder.PolicyFilter;
 import io.wharf.protocol.task.FileImport;
 import io.wharf.schema.TableKeys;
 import io.wharf.schema.TableKind;
@@ -39,6 +43,7 @@ public final class CatalogLookups {
   private final Set<CatalogRead> otherReads = ConcurrentHashMap.newKeySet();
   private final Set<Long> historyTableIds = ConcurrentHashMap.newKeySet();
   private final Set<Long> hiddenConditionTableIds = ConcurrentHashMap.newKeySet();
+  private final Queue<PolicyFilter> policyFilters = new ConcurrentLinkedQueue<>();
   private final Set<Long> hiddenBoundTableIds = ConcurrentHashMap.newKeySet();
   private final Set<String> settingNames = ConcurrentHashMap.newKeySet();
   private final Map<String, FileImport> fileImports = new ConcurrentHashMap<>();
@@ -123,9 +128,22 @@ public final class CatalogLookups {
     return settingNames.stream().sorted().toList();
   }
 
-  /** Makes the table's read sets omit the statement's conditions on all but its unique key. */
-  public void hideReadConditions(long tableId) {
+  /**
+   * Makes the table's read sets omit the statement's conditions on all but its unique key, unless
+   * they can include {@code filter}.
+   */
+  public void hideReadConditions(long tableId, @Nullable PolicyFilter filter) {
     hiddenConditionTableIds.add(tableId);
+    if (filter != null) {
+      policyFilters.add(filter);
+    }
+  }
+
+  /** Returns null unless exactly one filter applies to {@code scan}. */
+  public @Nullable PolicyFilter findPolicyFilter(PlanNode.Scan scan) {
+    List<PolicyFilter> filters =
+        policyFilters.stream().filter(filter -> filter.appliesTo(scan)).distinct().toList();
+    return filters.size() == 1 ? filters.getFirst() : null;
   }
 
   public boolean hidesReadConditions(long tableId) {

@@ -1,5 +1,6 @@
 package io.wharf.coordinator.statement;
 
+import io.wharf.sql.binder.PolicyFilter;
 import io.wharf.coordinator.access.Authorizer;
 import io.wharf.coordinator.catalog.SnapshotCatalog;
 import io.wharf.coordinator.progress.StatementProgress;
@@ -202,8 +203,8 @@ record BindScope(
   }
 
   @Override
-  public void hideReadConditions(long tableId) {
-    catalog.getLookups().hideReadConditions(tableId);
+  public void hideReadConditions(long tableId, @Nullable PolicyFilter filter) {
+    catalog.getLookups().hideReadConditions(tableId, filter);
   }
 
   @Override

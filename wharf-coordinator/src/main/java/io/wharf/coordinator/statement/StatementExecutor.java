@@ -1,5 +1,6 @@
 package io.wharf.coordinator.statement;
 
+import io.wharf.sql.plan.Expression;
 import io.wharf.coordinator.catalog.SnapshotCatalog;
 import io.wharf.coordinator.scheduler.BucketSlices;
 import io.wharf.coordinator.scheduler.Execution;
@@ -164,31 +165,47 @@ public final class StatementExecutor {
   }
 
   /**
-   * Returns the read sets of {@code plan}, one for each of its reads.
+   * Returns the read sets of {@code plan}, one for each of its reads, and those of its row policies.
    *
    * @param execution the run that produced the key sets; if null, they do not narrow the read sets
    */
   List<ScanRead> describeReads(
       StatementScope scope, DistributedPlan plan, @Nullable Execution execution) {
     StatementContext context = createContext(scope);
-    return plan.reads().stream()
-        .map(
+    PolicyReads policyReads = new PolicyReads(this, scope);
+    List<ScanRead> reads =
+        Lists.mapAll(
+            plan.reads(),
             read ->
                 readPredicates.describe(
-                    removeHiddenConditions(read, scope.catalog()),
+                    protectHiddenRows(read, scope.catalog(), policyReads),
                     scope.catalog().getTable(read.scan()).getDefinition(),
                     context,
-                    execution))
-        .toList();
+                    execution));
+    return Lists.concatenate(reads, policyReads.getSubqueryReads());
+  }
+
+  /** Returns a read set whose conflicts do not depend on the values of hidden rows. */
+  private static DistributedPlan.TableRead protectHiddenRows(
+      DistributedPlan.TableRead read, SnapshotCatalog catalog, PolicyReads policyReads) {
+    if (!catalog.getLookups().hidesReadConditions(read.scan().tableId())) {
+      return read;
+    }
+    DistributedPlan.TableRead reduced = removeHiddenConditions(read, catalog);
+    boolean hasOnlyKeyConditions =
+        reduced.scan().filter().equals(read.scan().filter())
+            && reduced.scan().dynamicFilters().equals(read.scan().dynamicFilters())
+            && !(read.scan().filter().equals(Expression.TRUE)
+                && read.scan().dynamicFilters().isEmpty());
+    return hasOnlyKeyConditions
+        ? reduced
+        : Objects.requireNonNullElse(policyReads.tryAddPolicies(read.scan()), reduced);
   }
 
   /** Conditions on the unique key remain, because an INSERT reveals which keys exist anyway. */
   private static DistributedPlan.TableRead removeHiddenConditions(
       DistributedPlan.TableRead read, SnapshotCatalog catalog) {
     PlanNode.Scan scan = read.scan();
-    if (!catalog.getLookups().hidesReadConditions(scan.tableId())) {
-      return read;
-    }
     List<Integer> keyIds =
         Lists.mapAll(TableKeys.getUniqueKey(catalog.getTable(scan).getDefinition()), Field::id);
     List<Variable> key =

@@ -56,6 +56,9 @@ final class AccessChecker {
    */
   private @Nullable String inquiredRoleName;
 
+  /** Null unless that function inquires about a constant name, which can refer only to these. */
+  private @Nullable List<Catalog.Relation> inquiredRelations;
+
   AccessChecker(AccessPolicy policy) {
     this.userPolicy = policy;
     this.policy = policy;
@@ -269,11 +272,22 @@ final class AccessChecker {
     }
   }
 
+  /** Runs {@code binder} on the body of a function that reads the privileges on one of {@code relations}. */
+  <T> T bindRelationInquiry(List<Catalog.Relation> relations, Supplier<T> binder) {
+    List<Catalog.Relation> outerRelations = inquiredRelations;
+    inquiredRelations = relations;
+    try {
+      return binder.get();
+    } finally {
+      inquiredRelations = outerRelations;
+    }
+  }
+
   /** Records a read of a system table, which decides the role's access if a policy has it. */
   void recordSystemRead(String sourceName) {
     boolean hasPrivileges = PRIVILEGE_TABLE_NAMES.contains(sourceName);
     if (!expansions.isEmpty() && (hasPrivileges || ROLE_TABLE_NAMES.contains(sourceName))) {
-      policy.recordAccessLookup(inquiredRoleName, hasPrivileges);
+      policy.recordAccessLookup(inquiredRoleName, hasPrivileges, inquiredRelations);
     }
   }
 

@@ -48,7 +48,7 @@ public interface AccessPolicy {
         public void requireSchemaUsage(String schemaName) {}
 
         @Override
-        public void recordAccessLookup(@Nullable String roleName, boolean includesPrivileges) {}
+        public void recordAccessLookup(@Nullable String roleName, boolean includesPrivileges, @Nullable List<Catalog.Relation> relations) {}
 
         @Override
         public long getOwnerId(Catalog.Relation relation) {
@@ -103,8 +103,10 @@ public interface AccessPolicy {
    * Has a write validate at its commit the memberships that a row policy reads, and the privileges
    * too if {@code includesPrivileges}. They are those of {@code roleName}, or of all roles if that
    * is null.
+   *
+   * @param relations the only tables and views whose privileges count, or null for all
    */
-  void recordAccessLookup(@Nullable String roleName, boolean includesPrivileges);
+  void recordAccessLookup(@Nullable String roleName, boolean includesPrivileges, @Nullable List<Catalog.Relation> relations);
 
   /** Returns the id of the role that owns {@code relation}, which is a table or a view. */
   long getOwnerId(Catalog.Relation relation);

@@ -1,5 +1,8 @@
 package io.wharf.sql.binder;
 
+import io.wharf.sql.ast.FromItem;
+import io.wharf.sql.ast.Query;
+import java.util.stream.Stream;
 import io.wharf.error.SqlState;
 import io.wharf.sql.ast.Definition;
 import io.wharf.sql.ast.Expr;
@@ -29,6 +32,9 @@ final class CatalogCalls {
    */
   private static final String INQUIRED_ROLE_PARAMETER = "login";
 
+  /** A function with this parameter of type regclass reads the privileges on that relation only. */
+  private static final String INQUIRED_RELATION_PARAMETER = "object";
+
   private CatalogCalls() {}
 
   static boolean isReferenceType(TypeName type) {
@@ -55,13 +61,18 @@ final class CatalogCalls {
                 && arguments.getFirst() instanceof Expression.Constant(_, Value.BytesValue roleName)
             ? roleName.toString()
             : null;
-    Supplier<Expression> binder =
+    Supplier<Expression> bodyBinder =
         () ->
             state
                 .getAccess()
                 .bindRoleInquiry(
                     inquiredRoleName,
                     () -> relations.bindWithoutRecording(() -> scope.bind(function.body())));
+    List<Catalog.Relation> inquiredRelations = findInquiredRelations(function, arguments, state);
+    Supplier<Expression> binder =
+        inquiredRelations == null
+            ? bodyBinder
+            : () -> state.getAccess().bindRelationInquiry(inquiredRelations, bodyBinder);
     Expression body =
         function.equals(BuiltinCatalog.findFunction("to_regclass", 1))
                 && arguments.getFirst() instanceof Expression.Constant(_, Value.BytesValue name)
@@ -70,6 +81,57 @@ final class CatalogCalls {
             : binder.get();
     state.getSharedOperands().countRepeatedTree(body, 1);
     return body;
+  }
+
+  /** Returns null unless the call inquires about the privileges on a relation with a constant name. */
+  private static @Nullable List<Catalog.Relation> findInquiredRelations(
+      BuiltinCatalog.SqlFunction function, List<Expression> arguments, BindState state) {
+    for (int index = 0; index < function.parameters().size(); index++) {
+      Definition.ColumnDefinition parameter = function.parameters().get(index);
+      if (parameter.name().equals(INQUIRED_RELATION_PARAMETER)
+          && parameter.type().name().equals("regclass")
+          && arguments.get(index) instanceof Expression.Constant(_, Value.BytesValue name)) {
+        List<Catalog.Relation> candidates = state.getRelations().findCandidateRelations(name.toString());
+        return candidates != null
+                && candidates.stream()
+                    .allMatch(relation -> relation instanceof Catalog.Table || relation instanceof Catalog.View)
+            ? candidates
+            : null;
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Returns whether {@code select} reads {@code pg_roles}, and keeps only the rows for which {@code
+   * pg_has_role} holds for the current user. No other role can then affect its result.
+   */
+  static boolean selectsOwnRoles(Query.Select select) {
+    if (select.from().size() != 1
+        || !(select.from().getFirst() instanceof FromItem.Named(var name, _, var alias))
+        || !name.name().equals("pg_roles")
+        || (alias != null && !alias.columnNames().isEmpty())) {
+      return false;
+    }
+    String qualifier = alias == null ? name.name() : alias.name();
+    return (select.where() instanceof Expr.Logical logical && logical.conjunction()
+            ? logical.operands().stream()
+            : Stream.ofNullable(select.where()))
+        .anyMatch(conjunct -> testsOwnMembership(conjunct, qualifier));
+  }
+
+  private static boolean testsOwnMembership(Expr condition, String qualifier) {
+    if (!(condition instanceof Expr.FunctionCall call) || !call.name().equals("pg_has_role")) {
+      return false;
+    }
+    List<Expr> arguments = call.arguments();
+    return (arguments.size() == 2
+            || (arguments.size() == 3
+                && arguments.getFirst() instanceof Expr.FunctionCall user
+                && user.name().equals("current_user")))
+        && arguments.get(arguments.size() - 2) instanceof Expr.ColumnReference column
+        && Set.of("oid", "rolname").contains(column.name())
+        && (column.qualifiers().isEmpty() || column.qualifiers().getLast().equals(qualifier));
   }
 
   static Expression bindCast(Expr.Cast cast, Scope scope) {

@@ -1,5 +1,6 @@
 package io.wharf.sql.binder;
 
+import java.util.stream.Stream;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.StoredViews;
@@ -149,18 +150,22 @@ final class RelationResolver {
    * so that a change to them is a conflict. Returns false if {@code text} is no such name.
    */
   boolean lookUpRelationName(String text) {
+    return findCandidateRelations(text) != null;
+  }
+
+  /** Looks up all relations that {@code text} may name. Returns null if it is no name. */
+  @Nullable List<Catalog.Relation> findCandidateRelations(String text) {
     List<String> schemaNames = listSearchedSchemas();
     QualifiedName name;
     try {
       name = Parser.parseName(text);
       schemaNames.addAll(getCandidateSchemas(name));
     } catch (WharfException _) {
-      return false;
+      return null;
     }
-    for (String schemaName : schemaNames) {
-      Catalog.Relation _ = context.getCatalog().findRelation(schemaName, name.name());
-    }
-    return true;
+    return schemaNames.stream()
+        .flatMap(schemaName -> Stream.ofNullable(context.getCatalog().findRelation(schemaName, name.name())))
+        .toList();
   }
 
   /** Binds the query of a view of {@code schemaName}. */

@@ -82,7 +82,7 @@ public final class RowPolicies {
             Lists.mapAll(commands, command -> bindPolicies(command, RowPolicy::using, row)));
     if (!Expressions.splitConjuncts(condition).stream()
         .allMatch(conjunct -> fitsReadSet(conjunct, row, isTarget))) {
-      state.getContext().hideReadConditions(table.id());
+      state.getContext().hideReadConditions(table.id(), PolicyFilter.tryCreate(rows, condition, state));
     }
     return hideRows(PlanBuilders.createFilter(rows, condition, state));
   }

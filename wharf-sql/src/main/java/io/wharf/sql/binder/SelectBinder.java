@@ -47,7 +47,10 @@ final class SelectBinder {
             select.windows(),
             select.groupBy() != null || select.distinct() || !select.distinctOn().isEmpty(),
             select.groupBy() != null && select.groupBy().size() > 1);
-    FromBinder.Source from = new FromBinder(outer).bindAll(select.from());
+    FromBinder.Source from =
+        CatalogCalls.selectsOwnRoles(select)
+            ? state.getAccess().bindRoleInquiry(state.getContext().getUserName(), () -> new FromBinder(outer).bindAll(select.from()))
+            : new FromBinder(outer).bindAll(select.from());
     this.source = from.plan();
     this.scope = outer.createSelectChild(from.namespace(), calls);
   }

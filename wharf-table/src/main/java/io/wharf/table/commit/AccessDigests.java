@@ -1,5 +1,6 @@
 package io.wharf.table.commit;
 
+import java.util.List;
 import io.wharf.table.access.AccessControl;
 import io.wharf.table.model.DigestBuilder;
 import io.wharf.table.model.Role;
@@ -17,7 +18,7 @@ final class AccessDigests {
 
   /** {@code roleName} is null for all roles. So is a name that no role has, which may be an OID. */
   static String computeDigest(
-      AccessControl access, @Nullable String roleName, boolean includesPrivileges) {
+      AccessControl access, @Nullable String roleName, boolean includesPrivileges, @Nullable List<Securable> relations) {
     Role subject = roleName == null ? null : access.findRole(roleName);
     if (subject != null && subject.isAdministrator()) {
       return "";
@@ -29,19 +30,12 @@ final class AccessDigests {
     Set<String> entries = new TreeSet<>();
     for (Role role : access.getRoles()) {
       if (subject == null) {
-        entries.add(
-            "ROLE %d %b %s %s %s"
-                .formatted(
-                    role.id(),
-                    role.isAdministrator(),
-                    role.attributes(),
-                    role.groupNames(),
-                    role.adminNames()));
+        entries.add(describeRole(role) + " " + role.groupNames() + " " + role.adminNames());
       } else {
         boolean isMember = names.contains(role.name());
         boolean isAdmin = !Collections.disjoint(role.adminNames(), names);
         if (isMember || isAdmin) {
-          entries.add("ROLE " + role.id() + " " + isMember + " " + isAdmin);
+          entries.add(describeRole(role) + " " + isMember + " " + isAdmin);
         }
       }
     }
@@ -50,6 +44,9 @@ final class AccessDigests {
           .getStoredLists()
           .forEach(
               (object, list) -> {
+                if (relations != null && !mayAffectRelations(object, relations)) {
+                  return;
+                }
                 if (names.contains(list.ownerName())) {
                   entries.add("OWNER " + object + " " + list.ownerName());
                 }
@@ -69,5 +66,27 @@ final class AccessDigests {
                       access.getList(object).getPrivileges(Role.PUBLIC) + " DEFAULT " + object));
     }
     return DigestBuilder.computeDigest(entries.toArray(String[]::new));
+  }
+
+  /** Returns what {@code pg_roles} shows of {@code role}. */
+  private static String describeRole(Role role) {
+    return "ROLE %d %b %b %d %d %s %s"
+        .formatted(
+            role.id(),
+            role.isAdministrator(),
+            role.canLogin(),
+            role.validUntilMillis(),
+            role.connectionLimit(),
+            role.attributes(),
+            role.settings());
+  }
+
+  private static boolean mayAffectRelations(Securable object, List<Securable> relations) {
+    return switch (object.kind()) {
+      case TABLE, VIEW -> relations.contains(object);
+      case COLUMN -> relations.contains(Securable.ofTable(object.tableId()));
+      case DATABASE, SCHEMA -> true;
+      case FUTURE_RELATIONS, ERASE_DOMAIN, LOCATION -> false;
+    };
   }
 }

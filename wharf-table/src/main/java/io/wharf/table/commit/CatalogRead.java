@@ -384,20 +384,21 @@ public sealed interface CatalogRead {
    * The memberships that a row policy has read, and the privileges if {@code includesPrivileges}.
    *
    * @param roleName null for all roles
+   * @param relations the only tables and views whose privileges count, or null for all
    */
-  record RoleAccess(@Nullable String roleName, boolean includesPrivileges, String digest)
+  record RoleAccess(@Nullable String roleName, boolean includesPrivileges, @Nullable List<Securable> relations, String digest)
       implements CatalogRead {
     public static RoleAccess of(
-        @Nullable String roleName, boolean includesPrivileges, Snapshot snapshot) {
+        @Nullable String roleName, boolean includesPrivileges, @Nullable List<Securable> relations, Snapshot snapshot) {
       return new RoleAccess(
           roleName,
-          includesPrivileges,
-          AccessDigests.computeDigest(snapshot.getAccess(), roleName, includesPrivileges));
+          includesPrivileges, relations,
+          AccessDigests.computeDigest(snapshot.getAccess(), roleName, includesPrivileges, relations));
     }
 
     @Override
     public boolean holdsIn(Snapshot snapshot) {
-      return equals(of(roleName, includesPrivileges, snapshot));
+      return equals(of(roleName, includesPrivileges, relations, snapshot));
     }
 
     @Override

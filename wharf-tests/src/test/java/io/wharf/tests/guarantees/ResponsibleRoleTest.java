@@ -76,6 +76,16 @@ class ResponsibleRoleTest extends InProcessClusterTest {
           region IN (SELECT role_name FROM system.role_members WHERE direct) | REVOKE :north FROM :user | 40001
           pg_has_role(region, 'member') | CREATE USER other_:user IN ROLE :north | 00000
           has_table_privilege('gate', 'SELECT') | GRANT SELECT ON gate TO :south | 00000
+          has_table_privilege('gate', 'SELECT') | CREATE TABLE other (id integer); GRANT ALL ON other TO :user | 00000
+          has_table_privilege('gate', 'SELECT') | REVOKE :north FROM :user | 40001
+          has_table_privilege('gate', 'SELECT') | DROP TABLE gate; CREATE TABLE gate (id integer) | 40001
+          NOT has_column_privilege('gate', 'id', 'UPDATE') | GRANT UPDATE (id) ON gate TO :north | 40001
+          has_table_privilege(lower('gate'), 'SELECT') | REVOKE SELECT ON gate FROM :north | 40001
+          region IN (SELECT rolname FROM pg_roles WHERE pg_has_role(oid, 'member')) | CREATE USER other_:user | 00000
+          region IN (SELECT rolname FROM pg_roles r WHERE pg_has_role(current_user, r.oid, 'member')) | CREATE USER other_:user | 00000
+          region IN (SELECT rolname FROM pg_roles WHERE pg_has_role(oid, 'member')) | REVOKE :north FROM :user | 40001
+          region IN (SELECT rolname FROM pg_roles WHERE pg_has_role(oid, 'member') AND NOT rolcanlogin) | ALTER ROLE :north LOGIN | 40001
+          region IN (SELECT rolname FROM pg_roles WHERE pg_has_role(oid, 'member') OR rolcanlogin) | ALTER ROLE :south LOGIN | 40001
           """)
   void commitValidatesAccessThatPolicyReads(String condition, String change, String sqlState) {
     run("CREATE TABLE gate (id integer); GRANT SELECT ON gate TO :north");
@@ -320,8 +330,50 @@ class ResponsibleRoleTest extends InProcessClusterTest {
     run("INSERT INTO t SELECT 'wharf', n FROM generate_series(10, 1000) n");
     run("CREATE TABLE regions AS SELECT 'wharf' AS name; GRANT SELECT ON regions TO :user");
     createPolicy("region IN (SELECT name FROM regions)");
-    user.execute("BEGIN", "CREATE TABLE own AS SELECT count(*) FROM t WHERE v = " + guess);
+    user.execute("CREATE TABLE own (row_count bigint)");
+    user.execute("BEGIN", "INSERT INTO own SELECT count(*) FROM t WHERE v = " + guess);
     run("INSERT INTO t VALUES ('zone', 7)");
+    assertThat(user.tryExecute("COMMIT")).isEqualTo(SUCCESS);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          INSERT INTO t VALUES ('hidden', 7) | 00000
+          INSERT INTO t VALUES ('listed', 8), (':user', 8) | 00000
+          INSERT INTO t VALUES (NULL, 7) | 00000
+          INSERT INTO regions VALUES ('other', 'hidden') | 00000
+          INSERT INTO t VALUES ('listed', 7) | 40001
+          INSERT INTO t VALUES (':user', 7) | 40001
+          DELETE FROM t WHERE region = 'listed' | 40001
+          UPDATE t SET region = 'listed' WHERE region = 'secret' | 40001
+          INSERT INTO regions VALUES (':user', 'secret') | 40001
+          DELETE FROM regions | 40001
+          """)
+  void writeUnderAlternativePoliciesConflictsWithExactlyItsVisibleRows(
+      String change, String sqlState) {
+    run("CREATE TABLE regions (login text, name varchar(20)); GRANT SELECT ON regions TO :user");
+    run("INSERT INTO regions VALUES (':user', 'listed'), (':user', 'unused'), (':user', NULL)");
+    run("INSERT INTO t VALUES ('listed', 7), ('secret', 7)");
+    createPolicy("region IN (SELECT name FROM regions WHERE login = current_user)");
+    run("CREATE POLICY q ON t USING (region = current_user)");
+    run("CREATE POLICY r ON t USING (EXISTS (SELECT FROM regions WHERE login = 'anyone'))");
+    run("CREATE POLICY s ON t USING (region < (SELECT min(name) FROM regions WHERE login = ''))");
+    user.execute("BEGIN");
+    assertThat(user.execute("DELETE FROM t WHERE v = 7")).isOne();
+    run(change);
+    assertThat(user.tryExecute("COMMIT")).isEqualTo(sqlState);
+  }
+
+  @Test
+  void writeOfNoRowsUnderAlternativePoliciesConflictsWithNewRegionAndRow() {
+    run("CREATE TABLE regions (name text); GRANT SELECT ON regions TO :user");
+    createPolicy("region IN (SELECT name FROM regions) OR EXISTS (SELECT FROM regions WHERE name = '')");
+    user.execute("BEGIN", "CREATE TABLE own (id integer)", "DELETE FROM t WHERE v = 7777");
+    run("INSERT INTO t VALUES ('new', 7777); INSERT INTO regions VALUES ('new')");
     assertThat(user.tryExecute("COMMIT")).isEqualTo("40001");
   }
 

@@ -1,0 +1,124 @@
+package io.wharf.sql.binder;
+
+import static java.util.Objects.requireNonNull;
+
+import io.wharf.sql.collection.Lists;
+import io.wharf.sql.optimizer.ExpressionAnalysis;
+import io.wharf.sql.optimizer.PlanVariables;
+import io.wharf.sql.optimizer.Plans;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expression.Subquery;
+import io.wharf.sql.plan.Expressions;
+import io.wharf.sql.plan.LogicalStatement;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.Variable;
+import io.wharf.type.Type;
+import io.wharf.type.Value;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The row policies of one scan, whose subqueries are repeatable and do not depend on the row. With
+ * their results in place, the policies are a condition that a read set can hold.
+ */
+public record PolicyFilter(PlanNode.Scan scan, Expression condition, int nextVariableId) {
+  private static final int MAX_SUBQUERY_ROW_COUNT = 512;
+
+  /** Returns null unless {@code rows} and {@code condition} have that form. */
+  static @Nullable PolicyFilter tryCreate(PlanNode rows, Expression condition, BindState state) {
+    return rows instanceof PlanNode.Scan scan && dependsOnlyOn(condition, scan.outputs())
+        ? new PolicyFilter(scan, condition, state.getNextVariableId())
+        : null;
+  }
+
+  private static boolean dependsOnlyOn(Expression expression, List<Variable> variables) {
+    if (expression instanceof Subquery subquery) {
+      return Plans.isRepeatable(subquery.plan())
+          && PlanVariables.collectFree(subquery.plan()).isEmpty()
+          && (subquery.test() == null
+              || dependsOnlyOn(
+                  subquery.test(), Lists.concatenate(variables, subquery.plan().outputs())));
+    }
+    return (!(expression instanceof Variable variable) || variables.contains(variable))
+        && !(expression instanceof Expression.Call call && call.function().isVolatile())
+        && Expressions.getChildren(expression).stream()
+            .allMatch(child -> dependsOnlyOn(child, variables));
+  }
+
+  /** Returns whether {@code planned} is what the optimizer has made of this filter's scan. */
+  public boolean appliesTo(PlanNode.Scan planned) {
+    return planned.scanId() == scan.scanId()
+        && planned.tableId() == scan.tableId()
+        && scan.columns().containsAll(planned.columns());
+  }
+
+  /**
+   * Returns the query of the admitted rows, without a subquery. Returns null if one of those has too
+   * many rows.
+   *
+   * @param evaluator returns the rows of a query in the statement's snapshot
+   */
+  public LogicalStatement.@Nullable Query tryResolveSubqueries(
+      Function<LogicalStatement.Query, List<List<Value>>> evaluator) {
+    Expression resolved = resolveSubqueries(condition, evaluator);
+    return Expressions.containsMatch(resolved, Subquery.class::isInstance)
+        ? null
+        : createQuery(new PlanNode.Filter(scan, resolved));
+  }
+
+  private Expression resolveSubqueries(
+      Expression expression, Function<LogicalStatement.Query, List<List<Value>>> evaluator) {
+    if (!(expression instanceof Subquery subquery)) {
+      return Expressions.mapChildren(expression, child -> resolveSubqueries(child, evaluator));
+    }
+    List<List<Value>> rows =
+        evaluator.apply(
+            createQuery(
+                new PlanNode.Limit(
+                    subquery.plan(),
+                    new Expression.Constant(Type.BIGINT, Value.of(MAX_SUBQUERY_ROW_COUNT + 1)),
+                    PlanBuilders.createNull(Type.BIGINT))));
+    return switch (subquery.kind()) {
+      case EXISTS -> rows.isEmpty() ? Expression.FALSE : Expression.TRUE;
+      case SCALAR ->
+          rows.size() > 1
+              ? subquery
+              : new Expression.Constant(
+                  subquery.type(), rows.isEmpty() ? Value.NULL : rows.getFirst().getFirst());
+      case ANY ->
+          rows.size() > MAX_SUBQUERY_ROW_COUNT
+              ? subquery
+              : expandTest(
+                  resolveSubqueries(requireNonNull(subquery.test()), evaluator),
+                  subquery.plan().outputs(),
+                  rows);
+    };
+  }
+
+  private static Expression expandTest(
+      Expression test, List<Variable> columns, List<List<Value>> rows) {
+    List<Expression> alternatives = new ArrayList<>();
+    for (List<Value> row : rows) {
+      Map<Variable, Expression> values = new HashMap<>();
+      for (int index = 0; index < columns.size(); index++) {
+        values.put(
+            columns.get(index), new Expression.Constant(columns.get(index).type(), row.get(index)));
+      }
+      alternatives.add(ExpressionAnalysis.substitute(test, values));
+    }
+    return switch (alternatives.size()) {
+      case 0 -> Expression.FALSE;
+      case 1 -> alternatives.getFirst();
+      default -> new Expression.Or(alternatives);
+    };
+  }
+
+  private LogicalStatement.Query createQuery(PlanNode root) {
+    return new LogicalStatement.Query(
+        root, Lists.mapAll(root.outputs(), Variable::name), nextVariableId);
+  }
+}

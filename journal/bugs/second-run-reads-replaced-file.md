@@ -11,3 +11,6 @@
 
 The first version refused a second run after a read of any system table. A policy with `pg_has_role` reads one, so 30 of 60 concurrent upserts got 40001 in a second independent test.
 The catalog's tables depend only on the snapshot, and are now allowed (`SecondRunTest.upsertThatReadsAccessRunsAgain`).
+
+A later independent test found that a query without any table, such as `SELECT now()`, also prevented the second run, because the check required a system table.
+It cannot see the writes, and is now allowed (`SecondRunTest.upsertRunsAgainUnlessALaterQueryReadsATable`).

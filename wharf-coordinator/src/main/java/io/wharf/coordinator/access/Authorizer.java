@@ -158,9 +158,18 @@ public record Authorizer(
   }
 
   @Override
-  public void recordAccessLookup(@Nullable String roleName, boolean includesPrivileges, @Nullable List<Catalog.Relation> relations) {
-    checkListener.accept(CatalogRead.RoleAccess.of(roleName, includesPrivileges,
-        relations == null ? null : relations.stream().map(Authorizer::identifyRelation).toList(), snapshot));
+  public void recordAccessLookup(
+      @Nullable String roleName,
+      boolean includesPrivileges,
+      @Nullable List<Catalog.Relation> relations) {
+    checkListener.accept(
+        CatalogRead.RoleAccess.of(
+            roleName,
+            includesPrivileges,
+            relations == null
+                ? null
+                : relations.stream().map(Authorizer::identifyRelation).toList(),
+            snapshot));
   }
 
   @Override

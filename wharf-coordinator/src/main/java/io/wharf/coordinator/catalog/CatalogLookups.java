@@ -1,13 +1,11 @@
 package io.wharf.coordinator.catalog;
 
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.Queue;
-import io.wharf.sql.plan.PlanNode;
-import io.wharf.sql.binder.PolicyFilter;
 import io.wharf.protocol.task.FileImport;
 import io.wharf.schema.TableKeys;
 import io.wharf.schema.TableKind;
 import io.wharf.schema.TombstoneSet;
+import io.wharf.sql.binder.PolicyFilter;
+import io.wharf.sql.plan.PlanNode;
 import io.wharf.storage.file.DataFile;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
@@ -18,8 +16,10 @@ import io.wharf.vector.BatchSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

@@ -14,6 +14,7 @@ import io.wharf.rpc.Transport;
 import io.wharf.table.HeapSizes;
 import io.wharf.table.Snapshot;
 import io.wharf.table.commit.CommitRequest;
+import io.wharf.table.commit.SlowValidation;
 import io.wharf.table.log.CommitLog;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.CommitOutcome;
@@ -222,12 +223,10 @@ final class CommitRouter {
       CommitRequest request, @Nullable String failureReason) {
     return CommitOutcome.Aborted.from(
         failureReason == null
-            ? WharfException.format(
-                SqlState.SERIALIZATION_FAILURE,
-                "could not serialize access: statement %s was not validated and logged within %d s of its resubmission: %s",
+            ? SlowValidation.createRefusal(
                 request.summary().id(),
-                RESOLUTION_TIMEOUT.toSeconds(),
-                STALLED.reason())
+                "was not validated and logged within %d s of its resubmission: %s"
+                    .formatted(RESOLUTION_TIMEOUT.toSeconds(), STALLED.reason()))
             : WharfException.format(
                 SqlState.IO_ERROR,
                 "statement %s is not applied, because it could not be logged within %d s: %s",

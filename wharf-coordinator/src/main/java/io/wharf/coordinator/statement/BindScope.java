@@ -1,6 +1,5 @@
 package io.wharf.coordinator.statement;
 
-import io.wharf.sql.binder.PolicyFilter;
 import io.wharf.coordinator.access.Authorizer;
 import io.wharf.coordinator.catalog.SnapshotCatalog;
 import io.wharf.coordinator.progress.StatementProgress;
@@ -13,6 +12,7 @@ import io.wharf.schema.TableDefinition;
 import io.wharf.sql.ast.SessionCommand;
 import io.wharf.sql.binder.BoundStatement;
 import io.wharf.sql.binder.Catalog;
+import io.wharf.sql.binder.PolicyFilter;
 import io.wharf.sql.binder.ResultColumn;
 import io.wharf.sql.parser.SourceStatement;
 import io.wharf.sql.plan.ConstantEvaluator;

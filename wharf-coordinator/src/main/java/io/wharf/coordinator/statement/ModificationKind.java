@@ -108,7 +108,9 @@ interface ModificationKind {
       return (statement.previous() == null ? "CREATE" : "REFRESH") + " MATERIALIZED VIEW";
     }
 
-    /** A REFRESH changes a table that others read, so all writes of its sources conflict with it. */
+    /**
+     * A REFRESH changes a table that others read, so all writes of its sources conflict with it.
+     */
     @Override
     public boolean alwaysReserves() {
       return statement.previous() != null;

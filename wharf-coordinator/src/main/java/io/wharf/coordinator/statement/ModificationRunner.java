@@ -189,7 +189,8 @@ public final class ModificationRunner {
     if (guard != null) {
       reads.addAll(keyConstraints.predictTombstoneReads(write.scope(), guard));
     }
-    return EraseGuards.removeUnneededGuard(Reservations.reserveReads(write, Reservations.selectReservedReads(write, reads), false));
+    return EraseGuards.removeUnneededGuard(
+        Reservations.reserveReads(write, Reservations.selectReservedReads(write, reads), false));
   }
 
   /** {@code prediction} is null if the write has no reservation. */
@@ -326,7 +327,10 @@ public final class ModificationRunner {
     write.kind().recordEffects(scope);
     List<Change> changes = new ArrayList<>(write.listChanges());
     changes.addAll(declarations);
-    scope.transactions().recordChanges(scope.transactions().getTransaction().recordSourceReads(reads, write.table()), changes);
+    scope
+        .transactions()
+        .recordChanges(
+            scope.transactions().getTransaction().recordSourceReads(reads, write.table()), changes);
   }
 
   private List<Change> planLedgerChanges(ExecutedWrite write) {

@@ -2,8 +2,6 @@ package io.wharf.coordinator.statement;
 
 import static java.util.Objects.requireNonNull;
 
-import io.wharf.table.commit.SourceReads;
-import java.util.ArrayList;
 import io.wharf.coordinator.access.Authorizer;
 import io.wharf.coordinator.access.SessionUser;
 import io.wharf.coordinator.catalog.SnapshotCatalog;
@@ -19,9 +17,11 @@ import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
 import io.wharf.statistics.Domain;
 import io.wharf.table.TableState;
+import io.wharf.table.commit.SourceReads;
 import io.wharf.table.commit.Transaction;
 import io.wharf.table.model.ScanRead;
 import io.wharf.tuning.FastPath;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;

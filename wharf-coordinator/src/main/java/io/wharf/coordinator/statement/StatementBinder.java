@@ -34,14 +34,25 @@ final class StatementBinder {
   record Bound(BindScope scope, BoundStatement statement) {
     /** Returns whether the statement is a query of system tables and no other. */
     boolean readsOnlySystemTables() {
+      return isQueryWithoutUserData() && !listLeaves().isEmpty();
+    }
+
+    /**
+     * Returns whether the statement is a query that reads no file, and no other than system tables.
+     */
+    boolean isQueryWithoutUserData() {
+      return statement instanceof BoundStatement.Select
+          && listLeaves().stream()
+              .allMatch(
+                  leaf -> leaf instanceof PlanNode.ExternalInput input && !input.distributed());
+    }
+
+    private List<PlanNode> listLeaves() {
       List<PlanNode> leaves = new ArrayList<>();
       if (statement instanceof BoundStatement.Select select) {
         collectLeaves(select.query().root(), leaves);
       }
-      return !leaves.isEmpty()
-          && leaves.stream()
-              .allMatch(
-                  leaf -> leaf instanceof PlanNode.ExternalInput input && !input.distributed());
+      return leaves;
     }
   }
 

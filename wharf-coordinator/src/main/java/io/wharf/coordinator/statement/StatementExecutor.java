@@ -1,6 +1,5 @@
 package io.wharf.coordinator.statement;
 
-import io.wharf.sql.plan.Expression;
 import io.wharf.coordinator.catalog.SnapshotCatalog;
 import io.wharf.coordinator.scheduler.BucketSlices;
 import io.wharf.coordinator.scheduler.Execution;
@@ -22,6 +21,7 @@ import io.wharf.schema.Field;
 import io.wharf.schema.TableKeys;
 import io.wharf.sql.collection.Lists;
 import io.wharf.sql.plan.DistributedPlan;
+import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Fragment;
 import io.wharf.sql.plan.PlanNode;
@@ -165,7 +165,8 @@ public final class StatementExecutor {
   }
 
   /**
-   * Returns the read sets of {@code plan}, one for each of its reads, and those of its row policies.
+   * Returns the read sets of {@code plan}, one for each of its reads, and those of its row
+   * policies.
    *
    * @param execution the run that produced the key sets; if null, they do not narrow the read sets
    */

@@ -495,7 +495,7 @@ public final class StatementLifecycle {
       logWrites(bound, List.of(parameters), List.of(write));
     } else if (intent != null) {
       transactions.getRedoLog().discardWrites();
-    } else if (!bound.readsOnlySystemTables()) {
+    } else if (!bound.isQueryWithoutUserData()) {
       transactions.getRedoLog().recordDependentStatement();
     }
     reportSnapshot();

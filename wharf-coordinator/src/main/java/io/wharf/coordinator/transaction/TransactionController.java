@@ -23,6 +23,7 @@ import io.wharf.sql.plan.EvaluationContext;
 import io.wharf.table.Snapshot;
 import io.wharf.table.commit.CatalogRead;
 import io.wharf.table.commit.CommitRequest;
+import io.wharf.table.commit.SlowValidation;
 import io.wharf.table.commit.Transaction;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.CommitOutcome;
@@ -39,6 +40,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.HashTreePSet;
 import org.pcollections.PSet;
@@ -661,9 +663,10 @@ public final class TransactionController {
     getTransaction().setCancellationCheck(cancellation::throwIfRequested);
     CommitRequest request = null;
     try {
-      request = addAuditRows(getTransaction().toRequest(write.commandTag(), write.rowCount(), key));
-      committer.reportVersion(
-          committer.commit(request, keyed, getSettings(), cancellation), getSettings());
+      Supplier<CommitRequest> requestFactory =
+          () -> addAuditRows(getTransaction().toRequest(write.commandTag(), write.rowCount(), key));
+      request = requestFactory.get();
+      committer.reportVersion(submitRequest(request, requestFactory, cancellation), getSettings());
     } catch (WharfException e) {
       if (e.getSqlState() == SqlState.SERIALIZATION_FAILURE) {
         conflictCount = earlierConflictCount + 1;
@@ -674,6 +677,36 @@ public final class TransactionController {
       }
       throw e;
     }
+  }
+
+  /**
+   * If the leader's validation does not end, this blocks the writers of the tables that {@code
+   * request} has read, validates the finite rest, and submits the transaction again. A refusal in
+   * the log is then before its snapshot, and still decides every copy of the first request.
+   */
+  private CommitOutcome.Committed submitRequest(
+      CommitRequest request, Supplier<CommitRequest> requestFactory, Cancellation cancellation) {
+    try {
+      return committer.commit(request, keyed, getSettings(), cancellation);
+    } catch (WharfException e) {
+      if (!SlowValidation.isRefusal(e) || !getTransaction().hasDurableWrite()) {
+        throw e;
+      }
+    }
+    Snapshot known = commits.getLastKnownSnapshot();
+    reserveReads(
+        request.snapshotSequence(),
+        request.listChangedTableIds(),
+        request.reads().stream()
+            .map(ScanRead::tableId)
+            .distinct()
+            .flatMap(tableId -> Stream.ofNullable(known.findTable(tableId)))
+            .map(table -> ScanRead.ofWholeTable(table.getDefinition()))
+            .toList(),
+        false,
+        cancellation);
+    getTransaction().validateBeforeCommit(commits.getLastKnownSnapshot());
+    return committer.commit(requestFactory.get(), keyed, getSettings(), cancellation);
   }
 
   private void forgetConflicts() {

@@ -272,7 +272,10 @@ final class AccessChecker {
     }
   }
 
-  /** Runs {@code binder} on the body of a function that reads the privileges on one of {@code relations}. */
+  /**
+   * Runs {@code binder} on the body of a function that reads the privileges on one of {@code
+   * relations}.
+   */
   <T> T bindRelationInquiry(List<Catalog.Relation> relations, Supplier<T> binder) {
     List<Catalog.Relation> outerRelations = inquiredRelations;
     inquiredRelations = relations;

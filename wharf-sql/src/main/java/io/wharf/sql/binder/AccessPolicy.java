@@ -48,7 +48,10 @@ public interface AccessPolicy {
         public void requireSchemaUsage(String schemaName) {}
 
         @Override
-        public void recordAccessLookup(@Nullable String roleName, boolean includesPrivileges, @Nullable List<Catalog.Relation> relations) {}
+        public void recordAccessLookup(
+            @Nullable String roleName,
+            boolean includesPrivileges,
+            @Nullable List<Catalog.Relation> relations) {}
 
         @Override
         public long getOwnerId(Catalog.Relation relation) {
@@ -106,7 +109,10 @@ public interface AccessPolicy {
    *
    * @param relations the only tables and views whose privileges count, or null for all
    */
-  void recordAccessLookup(@Nullable String roleName, boolean includesPrivileges, @Nullable List<Catalog.Relation> relations);
+  void recordAccessLookup(
+      @Nullable String roleName,
+      boolean includesPrivileges,
+      @Nullable List<Catalog.Relation> relations);
 
   /** Returns the id of the role that owns {@code relation}, which is a table or a view. */
   long getOwnerId(Catalog.Relation relation);

@@ -80,7 +80,8 @@ public interface BindContext {
    * Declares that the read set of the table cannot express its row policies, so that a conflict on
    * a condition of the statement would reveal a hidden row's value.
    *
-   * @param filter null unless the read set of one scan can express them once their subqueries have run
+   * @param filter null unless the read set of one scan can express them once their subqueries have
+   *     run
    */
   default void hideReadConditions(long tableId, @Nullable PolicyFilter filter) {}
 

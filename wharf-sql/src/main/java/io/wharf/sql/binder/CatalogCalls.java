@@ -1,11 +1,10 @@
 package io.wharf.sql.binder;
 
-import io.wharf.sql.ast.FromItem;
-import io.wharf.sql.ast.Query;
-import java.util.stream.Stream;
 import io.wharf.error.SqlState;
 import io.wharf.sql.ast.Definition;
 import io.wharf.sql.ast.Expr;
+import io.wharf.sql.ast.FromItem;
+import io.wharf.sql.ast.Query;
 import io.wharf.sql.ast.TypeName;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.resolution.CastContext;
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,7 +83,9 @@ final class CatalogCalls {
     return body;
   }
 
-  /** Returns null unless the call inquires about the privileges on a relation with a constant name. */
+  /**
+   * Returns null unless the call inquires about the privileges on a relation with a constant name.
+   */
   private static @Nullable List<Catalog.Relation> findInquiredRelations(
       BuiltinCatalog.SqlFunction function, List<Expression> arguments, BindState state) {
     for (int index = 0; index < function.parameters().size(); index++) {
@@ -91,10 +93,13 @@ final class CatalogCalls {
       if (parameter.name().equals(INQUIRED_RELATION_PARAMETER)
           && parameter.type().name().equals("regclass")
           && arguments.get(index) instanceof Expression.Constant(_, Value.BytesValue name)) {
-        List<Catalog.Relation> candidates = state.getRelations().findCandidateRelations(name.toString());
+        List<Catalog.Relation> candidates =
+            state.getRelations().findCandidateRelations(name.toString());
         return candidates != null
                 && candidates.stream()
-                    .allMatch(relation -> relation instanceof Catalog.Table || relation instanceof Catalog.View)
+                    .allMatch(
+                        relation ->
+                            relation instanceof Catalog.Table || relation instanceof Catalog.View)
             ? candidates
             : null;
       }

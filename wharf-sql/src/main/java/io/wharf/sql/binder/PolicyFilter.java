@@ -57,8 +57,8 @@ public record PolicyFilter(PlanNode.Scan scan, Expression condition, int nextVar
   }
 
   /**
-   * Returns the query of the admitted rows, without a subquery. Returns null if one of those has too
-   * many rows.
+   * Returns the query of the admitted rows, without a subquery. Returns null if one of those has
+   * too many rows.
    *
    * @param evaluator returns the rows of a query in the statement's snapshot
    */

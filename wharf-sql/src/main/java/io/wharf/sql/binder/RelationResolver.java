@@ -1,6 +1,5 @@
 package io.wharf.sql.binder;
 
-import java.util.stream.Stream;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.StoredViews;
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds relations by the search path, and decides the schema of new ones. */
@@ -164,7 +164,9 @@ final class RelationResolver {
       return null;
     }
     return schemaNames.stream()
-        .flatMap(schemaName -> Stream.ofNullable(context.getCatalog().findRelation(schemaName, name.name())))
+        .flatMap(
+            schemaName ->
+                Stream.ofNullable(context.getCatalog().findRelation(schemaName, name.name())))
         .toList();
   }
 

@@ -82,7 +82,9 @@ public final class RowPolicies {
             Lists.mapAll(commands, command -> bindPolicies(command, RowPolicy::using, row)));
     if (!Expressions.splitConjuncts(condition).stream()
         .allMatch(conjunct -> fitsReadSet(conjunct, row, isTarget))) {
-      state.getContext().hideReadConditions(table.id(), PolicyFilter.tryCreate(rows, condition, state));
+      state
+          .getContext()
+          .hideReadConditions(table.id(), PolicyFilter.tryCreate(rows, condition, state));
     }
     return hideRows(PlanBuilders.createFilter(rows, condition, state));
   }

@@ -49,7 +49,11 @@ final class SelectBinder {
             select.groupBy() != null && select.groupBy().size() > 1);
     FromBinder.Source from =
         CatalogCalls.selectsOwnRoles(select)
-            ? state.getAccess().bindRoleInquiry(state.getContext().getUserName(), () -> new FromBinder(outer).bindAll(select.from()))
+            ? state
+                .getAccess()
+                .bindRoleInquiry(
+                    state.getContext().getUserName(),
+                    () -> new FromBinder(outer).bindAll(select.from()))
             : new FromBinder(outer).bindAll(select.from());
     this.source = from.plan();
     this.scope = outer.createSelectChild(from.namespace(), calls);

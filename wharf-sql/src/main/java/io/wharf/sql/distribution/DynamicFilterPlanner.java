@@ -113,7 +113,10 @@ final class DynamicFilterPlanner {
     candidates.sort(Comparator.comparing(candidate -> !isTarget(candidate.scan())));
     for (Candidate composite : candidates) {
       Candidate candidate = isTarget(composite.scan()) ? composite : narrowKeys(join, composite);
-      boolean isExpected = isTarget(candidate.scan()) || estimator.narrowsReadSets(join.right()) || isProfitable(join, candidate);
+      boolean isExpected =
+          isTarget(candidate.scan())
+              || estimator.narrowsReadSets(join.right())
+              || isProfitable(join, candidate);
       // A cached result that holds the keys must scan their table too, so that its purge drops it.
       boolean feedsJoin = candidate.scan().equals(Plans.findStreamedScan(join.left()));
       Expression predicate =

@@ -106,10 +106,12 @@ public final class CardinalityEstimator {
 
   /**
    * Returns whether the keys of {@code node} should filter the scans that it is joined with, at any
-   * cost. That holds for the rows of a writing WITH, whose statement conflicts with all that it reads.
+   * cost. That holds for the rows of a writing WITH, whose statement conflicts with all that it
+   * reads.
    */
   public boolean narrowsReadSets(PlanNode node) {
-    return PlanNodes.containsMatch(node, part -> part instanceof ExternalInput input && input.isReturning())
+    return PlanNodes.containsMatch(
+            node, part -> part instanceof ExternalInput input && input.isReturning())
         && estimateRowCount(node) <= MAX_NARROWING_ROW_COUNT;
   }
 

@@ -81,7 +81,10 @@ final class HashJoinPlanner {
     }
     boolean leftNarrowsReads = context.getEstimator().narrowsReadSets(join.left());
     if (hasKeys
-        && (kind == JoinKind.INNER || kind == JoinKind.SEMI || kind == JoinKind.LEFT || kind == JoinKind.RIGHT)
+        && (kind == JoinKind.INNER
+            || kind == JoinKind.SEMI
+            || kind == JoinKind.LEFT
+            || kind == JoinKind.RIGHT)
         && !containsTarget(join.left())
         && leftNarrowsReads != context.getEstimator().narrowsReadSets(join.right())) {
       return leftNarrowsReads;

@@ -1,11 +1,11 @@
 package io.wharf.table.commit;
 
-import java.util.List;
 import io.wharf.table.access.AccessControl;
 import io.wharf.table.model.DigestBuilder;
 import io.wharf.table.model.Role;
 import io.wharf.table.model.Securable;
 import java.util.Collections;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -18,7 +18,10 @@ final class AccessDigests {
 
   /** {@code roleName} is null for all roles. So is a name that no role has, which may be an OID. */
   static String computeDigest(
-      AccessControl access, @Nullable String roleName, boolean includesPrivileges, @Nullable List<Securable> relations) {
+      AccessControl access,
+      @Nullable String roleName,
+      boolean includesPrivileges,
+      @Nullable List<Securable> relations) {
     Role subject = roleName == null ? null : access.findRole(roleName);
     if (subject != null && subject.isAdministrator()) {
       return "";

@@ -386,14 +386,23 @@ public sealed interface CatalogRead {
    * @param roleName null for all roles
    * @param relations the only tables and views whose privileges count, or null for all
    */
-  record RoleAccess(@Nullable String roleName, boolean includesPrivileges, @Nullable List<Securable> relations, String digest)
+  record RoleAccess(
+      @Nullable String roleName,
+      boolean includesPrivileges,
+      @Nullable List<Securable> relations,
+      String digest)
       implements CatalogRead {
     public static RoleAccess of(
-        @Nullable String roleName, boolean includesPrivileges, @Nullable List<Securable> relations, Snapshot snapshot) {
+        @Nullable String roleName,
+        boolean includesPrivileges,
+        @Nullable List<Securable> relations,
+        Snapshot snapshot) {
       return new RoleAccess(
           roleName,
-          includesPrivileges, relations,
-          AccessDigests.computeDigest(snapshot.getAccess(), roleName, includesPrivileges, relations));
+          includesPrivileges,
+          relations,
+          AccessDigests.computeDigest(
+              snapshot.getAccess(), roleName, includesPrivileges, relations));
     }
 
     @Override

@@ -48,8 +48,8 @@ public final class SourceReads {
   }
 
   /**
-   * Returns whether an ERASE of {@code source} before the commit would leave rows in {@code copy}. A
-   * member of the same domain gets its erasures at the commit.
+   * Returns whether an ERASE of {@code source} before the commit would leave rows in {@code copy}.
+   * A member of the same domain gets its erasures at the commit.
    *
    * @param copy null if the transaction has dropped it
    */

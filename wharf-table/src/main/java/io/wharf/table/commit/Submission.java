@@ -148,10 +148,8 @@ public final class Submission {
   }
 
   WharfException createSlowValidationError() {
-    return WharfException.format(
-        SqlState.SERIALIZATION_FAILURE,
-        "could not serialize access: other statements change rows faster than the condition of statement %s is evaluated on them",
-        summary.id());
+    return SlowValidation.createRefusal(
+        summary.id(), "evaluates its condition more slowly than other statements change rows");
   }
 
   void refuse(RuntimeException failure) {

@@ -3,8 +3,6 @@ package io.wharf.table.commit;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import java.util.stream.Stream;
-import java.util.NavigableMap;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.Field;
@@ -20,10 +18,12 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -171,6 +171,16 @@ public final class Transaction {
   }
 
   /**
+   * Validates the transaction up to {@code newest} on the caller's thread, without a timeout. No
+   * statement may follow, because this also moves a pinned snapshot.
+   */
+  public void validateBeforeCommit(Snapshot newest) {
+    rebase(getBase(), newest);
+    base = newest;
+    overlay = null;
+  }
+
+  /**
    * Records what the current statement read and changed. The reads of a query are needed only if
    * the snapshot is pinned.
    *
@@ -205,14 +215,16 @@ public final class Transaction {
     changes.addAll(effective);
   }
 
-  /** Returns whether {@code read}, of a write to {@code target}, is one of the {@link SourceReads}. */
+  /**
+   * Returns whether {@code read}, of a write to {@code target}, is one of the {@link SourceReads}.
+   */
   public boolean isSourceRead(ScanRead read, TableDefinition target) {
     return !pinsSnapshot && SourceReads.isSourceRead(read, target, getBase());
   }
 
   /**
-   * Records the {@link SourceReads} among {@code statementReads}, which a write to {@code target} has
-   * made, and returns the others.
+   * Records the {@link SourceReads} among {@code statementReads}, which a write to {@code target}
+   * has made, and returns the others.
    */
   public List<ScanRead> recordSourceReads(List<ScanRead> statementReads, TableDefinition target) {
     List<ScanRead> otherReads = new ArrayList<>();

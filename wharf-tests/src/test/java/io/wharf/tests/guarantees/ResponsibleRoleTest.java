@@ -371,7 +371,8 @@ class ResponsibleRoleTest extends InProcessClusterTest {
   @Test
   void writeOfNoRowsUnderAlternativePoliciesConflictsWithNewRegionAndRow() {
     run("CREATE TABLE regions (name text); GRANT SELECT ON regions TO :user");
-    createPolicy("region IN (SELECT name FROM regions) OR EXISTS (SELECT FROM regions WHERE name = '')");
+    createPolicy(
+        "region IN (SELECT name FROM regions) OR EXISTS (SELECT FROM regions WHERE name = '')");
     user.execute("BEGIN", "CREATE TABLE own (id integer)", "DELETE FROM t WHERE v = 7777");
     run("INSERT INTO t VALUES ('new', 7777); INSERT INTO regions VALUES ('new')");
     assertThat(user.tryExecute("COMMIT")).isEqualTo("40001");

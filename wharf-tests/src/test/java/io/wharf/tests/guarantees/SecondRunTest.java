@@ -12,6 +12,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A transaction whose writes run late or again commits all of them unchanged, or none. */
@@ -140,6 +141,16 @@ class SecondRunTest extends WireProtocolTest {
 
     assertThat(first.tryExecute("COMMIT")).isEqualTo("40001");
     assertDurableResult(CONTENT, "1 9");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"SELECT now(), 00000, 1 5", "SELECT (SELECT max(v) FROM t), 40001, 1 9"})
+  void upsertRunsAgainUnlessALaterQueryReadsATable(String query, String sqlState, String rows) {
+    first.execute("BEGIN", OVERWRITE.formatted("1, 5"), query);
+    second.execute("INSERT INTO t VALUES (1, 9)");
+
+    assertThat(first.tryExecute("COMMIT")).isEqualTo(sqlState);
+    assertDurableResult(CONTENT, rows);
   }
 
   @ParameterizedTest

@@ -1,0 +1,9 @@
+# A slow validation failed without a conflict
+
+- **Found by:** it was a documented limit. `SlowValidationTest` reproduced it with slow reads beside inserts of other keys: 40001 after 13 s.
+- **Cause:** the leader refuses a statement whose checks keep timing out, fall behind, or stall both coordinators. A retry's reservation did not help, because it admits the writers of other rows, and their rows must be checked too.
+- **Fix:** the session recognizes that refusal (`SlowValidation`). It reserves the whole of each table that it read, validates the now finite backlog on its own thread, and submits the transaction again.
+  The second request's snapshot follows any logged refusal, so a late copy of the first one stays refused.
+- **Rejected:** longer timeouts. The committer's checks delay every other writer, and a backlog that grows never ends.
+- **Cost:** the writers of those tables wait for that validation, which starts again from the snapshot. If the second submission is refused too, or the transaction changes only temporary tables, the client still gets 40001.
+- **Test:** `SlowValidationTest`.

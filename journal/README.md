@@ -16,6 +16,7 @@ The reviews and independent tests that the entries mention were run by models.
 - [checkpoint-parts](checkpoint-parts.md): dividing checkpoints into parts that later ones can share.
 - [log-floor](log-floor.md): deleting expired log slots safely.
 - [validation](validation.md): detecting conflicts by row without starving a writer.
+- [source-reads](source-reads.md): building a table beside the writers of its source, without losing a write or an erasure.
 - [retry-progress](retry-progress.md): what a retry reserves, and which reservations it waits for.
 - [write-phases](write-phases.md): dividing a write into explicit phases.
 - [idempotency](idempotency.md): what an idempotency key identifies.

@@ -13,4 +13,7 @@
 **Cost.** More needless refusals of dropped tables: see that entry.
 Two older test cases changed. One required the acceptance of a dropped table with an erased key beside a client's load, which is this bug. The other required a refusal although the rebuild still had the customer, and now deletes that row first.
 
-**Test.** `RestoreColumnLineageTest` and `restore_matches_columns_by_name.py`.
+**Left.** A client can transform a key, or take rows from a table that is then rebuilt. Either leaves the log of an unrelated INSERT.
+Covering the first means refusing every dropped table. Covering the second means testing every column of every rebuilt table, and a nightly aggregate loses small integers all the time. `restore_misses_rows_that_client_moved.py` is expected to fail.
+
+**Test.** `RestoreColumnLineageTest`, `restore_matches_columns_by_name.py`, and `SequenceTest`'s generator of backups, which found a revival in 10 of 300 seeds without the fix.

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /**
  * Follows the values of a column back through the copies and renames of a {@link TableLineage}.
@@ -36,6 +37,10 @@ public final class ColumnSources {
   private final long startSequence;
   private final Map<Name, List<Name>> renamedByTarget = new HashMap<>();
   private final Map<Name, List<Name>> copiedByTarget = new HashMap<>();
+
+  /** The copies of each visited edge, by their target column. */
+  private final Map<Edge, Map<String, List<Map.Entry<ColumnCopy, Long>>>> indexesByEdge =
+      new HashMap<>();
 
   /** Uses all copies between tables, and the renames and updates after {@code startSequence}. */
   public ColumnSources(TableLineage lineage, long startSequence) {
@@ -90,14 +95,19 @@ public final class ColumnSources {
   }
 
   private void visitCopies(Edge edge, Source target, long afterSequence, Consumer<Source> visitor) {
-    Map<ColumnCopy, Long> sequences = columns.copiesByEdge().getOrDefault(edge, Map.of());
-    sequences.forEach(
-        (copy, sequence) -> {
-          if (sequence > afterSequence && copy.targetColumn().equals(target.column)) {
-            visitor.accept(
+    Map<String, List<Map.Entry<ColumnCopy, Long>>> copiesByTarget =
+        indexesByEdge.computeIfAbsent(
+            edge,
+            _ ->
+                columns.copiesByEdge().getOrDefault(edge, Map.of()).entrySet().stream()
+                    .collect(Collectors.groupingBy(entry -> entry.getKey().targetColumn())));
+    copiesByTarget.getOrDefault(target.column, List.of()).stream()
+        .filter(entry -> entry.getValue() > afterSequence)
+        .map(Map.Entry::getKey)
+        .map(
+            copy ->
                 new Source(
-                    edge.source(), copy.sourceColumn(), target.isComputed || copy.isComputed()));
-          }
-        });
+                    edge.source(), copy.sourceColumn(), target.isComputed || copy.isComputed()))
+        .forEach(visitor);
   }
 }

@@ -63,6 +63,12 @@ public final class Purger {
   private static final Duration REWRITE_LEAD = GarbageCollector.DEFAULT_RETENTION.plusDays(2);
 
   /**
+   * With this lead, the dropped tables of other owners expire by themselves before the deadline.
+   */
+  private static final Duration FOREIGN_TABLE_LEAD =
+      GarbageCollector.DEFAULT_RETENTION.plusHours(12);
+
+  /**
    * Statements that began before a purge get this long before an automatic collection fails them.
    */
   private static final Duration COLLECTION_DELAY = Duration.ofHours(1);
@@ -577,8 +583,12 @@ public final class Purger {
     ErasureBatch oldest =
         batches.stream().filter(ErasureBatch::isInLiveFiles).findFirst().orElseThrow();
     long deadlineMillis = oldest.getDeadlineMillis(table);
-    long leadMillis =
-        Math.min(REWRITE_LEAD.toMillis(), (deadlineMillis - oldest.firstMillis()) / 2);
+    long periodMillis = deadlineMillis - oldest.firstMillis();
+    long leadMillis = Math.min(REWRITE_LEAD.toMillis(), periodMillis / 2);
+    if (periodMillis > FOREIGN_TABLE_LEAD.toMillis()
+        && !PurgedHistory.expiresAllDroppedTables(snapshot, table.id())) {
+      leadMillis = Math.max(leadMillis, FOREIGN_TABLE_LEAD.toMillis());
+    }
     if (snapshot.getPurgeMillis(table.id(), oldest, nowMillis) >= deadlineMillis - leadMillis) {
       purgeFiles(
           table.id(),

@@ -179,16 +179,22 @@ public final class PurgedHistory {
 
   /** A deadline expires the dropped tables of its table's owner, or all if that is a superuser. */
   private static boolean mayExpire(Snapshot snapshot, long tableId, DroppedTables.Entry entry) {
-    TableState table = snapshot.findTable(tableId);
-    String ownerName =
-        table != null
-            ? snapshot.getAccess().getList(Securable.of(table.getDefinition())).ownerName()
-            : requireNonNull(snapshot.getDroppedTables().findEntry(tableId)).ownerName();
-    Role owner = snapshot.getAccess().findRole(ownerName);
-    return entry.ownerName().equals(ownerName)
-        || (owner != null
-            && owner.isAdministrator()
+    return entry.ownerName().equals(getOwnerName(snapshot, tableId))
+        || (expiresAllDroppedTables(snapshot, tableId)
             && entry.tableId() != DroppedTables.UNRECORDED_ID);
+  }
+
+  /** Returns whether a superuser owns the table {@code tableId}, which has erasures. */
+  public static boolean expiresAllDroppedTables(Snapshot snapshot, long tableId) {
+    Role owner = snapshot.getAccess().findRole(getOwnerName(snapshot, tableId));
+    return owner != null && owner.isAdministrator();
+  }
+
+  private static String getOwnerName(Snapshot snapshot, long tableId) {
+    TableState table = snapshot.findTable(tableId);
+    return table != null
+        ? snapshot.getAccess().getList(Securable.of(table.getDefinition())).ownerName()
+        : requireNonNull(snapshot.getDroppedTables().findEntry(tableId)).ownerName();
   }
 
   /** Returns whether history and older transactions must give way to the table's {@code batch}. */

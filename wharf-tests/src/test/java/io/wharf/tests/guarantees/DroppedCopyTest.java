@@ -4,14 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A purged batch waits again for a dropped table that got values of the erased one. */
+/** A batch waits for the dropped tables that may hold values of the erased one. */
 class DroppedCopyTest {
   private static final String PURGE =
       "ERASE FROM t WHERE id = 42; OPTIMIZE t PURGE; VACUUM DROPPED; VACUUM t";
@@ -61,6 +63,20 @@ class DroppedCopyTest {
     execute("DROP TABLE s");
 
     assertThat(getState()).isEqualTo("purged");
+  }
+
+  /** Only a superuser's deadline expires the tables that other owners drop before the rewrite. */
+  @ParameterizedTest
+  @CsvSource({"analyst, 10, rewritten", "analyst, 7, open", "wharf, 10, open"})
+  void rewriteLeavesTimeForDroppedTablesOfOtherOwners(
+      String owner, int deadlineDays, String expectedState) {
+    execute(
+        "CREATE USER analyst; ALTER TABLE t OWNER TO %s; ALTER TABLE t SET (purge_deadline_days = %d); ERASE FROM t WHERE id = 42"
+            .formatted(owner, deadlineDays));
+
+    cluster.getPurger().purgeIfDue(System.currentTimeMillis() + Duration.ofHours(61).toMillis());
+
+    assertThat(getState()).isEqualTo(expectedState);
   }
 
   private String getState() {

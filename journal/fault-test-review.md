@@ -13,7 +13,7 @@ to reject, or lost a part of its load. **Corrected** means that the test demande
 | `HistoryTest`: rate 40 to 5 | f9a3a26b | Loosened, for 2 cores and not after a failure | **Restored** |
 | `HistoryTest`: the isolated coordinator keeps its workers | bb88df87 | Corrected: no node that it reached had the data. But full isolation left CI | **Both run.** The isolated one must refuse fresh reads |
 | `HistoryTest`: read gaps of 90 s; no clock jump or power loss | bb88df87 | Limit | `LongHistoryTest` checks 5 s. The other two need separate machines |
-| History checker: 080xx, 53xxx, 58030 and 72000 are accepted at any time | bb88df87 | Limit. The checker does not know the faults, so only P7 bounds a false refusal | Unchanged, and documented |
+| History checker: 080xx, 53xxx, 58030 and 72000 are accepted at any time | bb88df87 | Limit. The checker does not know the faults, so only P7 bounds a false refusal | **All but 080xx need [a cause](history-checker.md#causes-of-failures),** outside `mixed` |
 | History checker: TCP keep-alives | 2b176892 | Corrected: they end only a connection whose peer has restarted | |
 | History checker: a tenth of the ingest of `mixed` | 2b176892, 83bd167c | Loosened after the oracle did not finish. The separate table checks no dashboard over new rows | **Restored** |
 | History checker: errors on close are ignored | 78ff83d1 | Corrected: the call's outcome is already decided | |

@@ -245,3 +245,13 @@ Each row is one run of `bench history --rows 20000 --duration 25` without faults
 | The transaction keeps a failed second run | P1: 9 acknowledged transactions have no receipt |
 | Only upserts and inserts without external input run again | P1: 9 acknowledged transactions have no receipt, since they read the replaced file |
 | Only the exclusion of UPDATE | P4: both writers of one row have committed, at least 10 times |
+
+## Causes of failures
+
+The checker accepted 40001, 53xxx, 58030 and 72000 at any time, so a false conflict could not fail it. `CauseChecker` now requires [a cause in the record](../docs/testing.md#what-it-checks).
+It takes the tables from each statement's text, and the rows from the workloads of lists and accounts. The other workloads have a writer at nearly all times, so for their writes the check is weak.
+
+Passing the faults to the checker was rejected: in both tests they follow each other without a pause, and a user injects them by any means. The checker infers them from its probes.
+
+`HistoryTest` passed with 349 conflicts. In 260 s of `LongHistoryTest` on 3 workers, each of 1,249 conflicts, 40 expired snapshots and one 58030 had a cause. That run **failed** with one report of P7:
+after a pause of 40 s, a coordinator answered no fresh probe for over 5 s, at a load average between 60 and 210 on 32 cores.

@@ -20,6 +20,7 @@ final class AvailabilityWorkload implements Workload {
   private static final String WORKERS_REACHABLE = "all workers reachable";
   static final String FRESH_PROBE = "fresh probe";
   static final String NODES_REACHABLE = "all nodes reachable";
+  static final String NODE_UNREACHABLE = "a node is unreachable";
   private static final String LAST_KNOWN_PROBE = "last-known probe";
   private static final String VERSION_PROBE = "explicit-version probe";
   private static final long MAX_WITNESS_SPACING_NANOS = Duration.ofSeconds(2).toNanos();
@@ -153,8 +154,11 @@ final class AvailabilityWorkload implements Workload {
     if (probe.hasSucceeded() && !unreachableRoles.contains(List.of("worker"))) {
       session.call(WORKERS_REACHABLE, Category.OTHER, () -> {});
     }
-    if (probe.hasSucceeded() && unreachableRoles.isEmpty()) {
-      session.call(NODES_REACHABLE, Category.OTHER, () -> {});
+    if (probe.hasSucceeded()) {
+      session.call(
+          unreachableRoles.isEmpty() ? NODES_REACHABLE : NODE_UNREACHABLE,
+          Category.OTHER,
+          () -> {});
     }
   }
 

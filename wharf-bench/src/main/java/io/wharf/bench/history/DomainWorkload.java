@@ -20,6 +20,15 @@ import java.util.stream.LongStream;
  * rebuilds of two other members, and with purges. The customers advance with time.
  */
 final class DomainWorkload implements Workload {
+  static final String DOMAIN_NAME = "history_customer";
+  static final Set<String> NAMES =
+      Set.of(
+          "history_orders",
+          "history_tickets",
+          "history_order_counts",
+          "history_order_copy",
+          "history_directory");
+
   private static final long NANOS_PER_CUSTOMER = 500_000_000;
   private static final int CUSTOMER_WINDOW = 4;
   private static final int DIRECTORY_CUSTOMER_COUNT = 500;

@@ -133,6 +133,7 @@ public final class HistoryRun implements AutoCloseable {
     List<Violation> violations = new ArrayList<>(checkWorkloads(workloads, recorder));
     violations.addAll(recorder.violations);
     violations.addAll(CallChecker.checkOutcomes(recorder.calls));
+    violations.addAll(CauseChecker.checkCauses(recorder.tracedCalls));
     recorder
         .findUnusedMechanisms()
         .forEach(

@@ -6,6 +6,7 @@ import io.wharf.bench.history.ListOperation.ListKey;
 import io.wharf.bench.history.Violation.Promise;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -129,11 +130,15 @@ final class ListWorkload implements Workload {
   /** It records no appended keys, so its id is a violation in any list. */
   private void runDuplicateMerge(RecordingSession session) {
     ListKey repeatedKey = drawKey(ListTable.INDEXED);
-    String sql =
-        formatMerge(
-            List.of(repeatedKey, drawKey(ListTable.INDEXED), repeatedKey),
-            lastWriteId.incrementAndGet());
-    session.call(DUPLICATE_MERGE, Category.OTHER, () -> session.commit(sql));
+    List<ListKey> keys = List.of(repeatedKey, drawKey(ListTable.INDEXED), repeatedKey);
+    String sql = formatMerge(keys, lastWriteId.incrementAndGet());
+    session.call(
+        DUPLICATE_MERGE,
+        Category.OTHER,
+        () -> {
+          declareLists(session, keys, false);
+          session.commit(sql);
+        });
   }
 
   private void runMultiTableTransaction(RecordingSession session) {
@@ -274,13 +279,15 @@ final class ListWorkload implements Workload {
             session.call(
                 "idempotent MERGE",
                 Category.OTHER,
-                () ->
-                    requireRowCount(
-                        writeId,
-                        key.table().rowsPerKey,
-                        attempts.isEmpty()
-                            ? session.commit(sql, ThreadLocalRandom.current().nextInt(1, 40))
-                            : session.commit(sql))));
+                () -> {
+                  declareLists(session, List.of(key), true);
+                  requireRowCount(
+                      writeId,
+                      key.table().rowsPerKey,
+                      attempts.isEmpty()
+                          ? session.commit(sql, ThreadLocalRandom.current().nextInt(1, 40))
+                          : session.commit(sql));
+                }));
       }
     } while (attempts.size() < MAX_IDEMPOTENT_ATTEMPT_COUNT
         && (attempts.size() < 2 || !attempts.getLast().hasSucceeded()));
@@ -386,8 +393,24 @@ final class ListWorkload implements Workload {
   private void runWrite(RecordingSession session, String kind, Set<ListKey> keys, WriteBody body) {
     int writeId = lastWriteId.incrementAndGet();
     Map<ListKey, List<Integer>> reads = new HashMap<>();
-    Call call = session.call(kind, Category.WRITE, () -> body.run(writeId, reads));
+    Call call =
+        session.call(
+            kind,
+            Category.WRITE,
+            () -> {
+              declareLists(session, keys, true);
+              try {
+                body.run(writeId, reads);
+              } finally {
+                declareLists(session, reads.keySet(), false);
+              }
+            });
     operations.add(new ListOperation(call, reads, writeId, keys, OptionalLong.empty()));
+  }
+
+  private static void declareLists(
+      RecordingSession session, Collection<ListKey> keys, boolean isWritten) {
+    keys.forEach(key -> session.declareRow(key.table().getName(), key.value(), isWritten));
   }
 
   private void requireRowCount(int writeId, long expected, long actual) {

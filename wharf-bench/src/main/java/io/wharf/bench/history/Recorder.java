@@ -14,6 +14,7 @@ final class Recorder {
   final Endpoints endpoints;
   final Instant startTime = Instant.now();
   final Queue<Call> calls = new ConcurrentLinkedQueue<>();
+  final Queue<CauseChecker.TracedCall> tracedCalls = new ConcurrentLinkedQueue<>();
   final Queue<Violation> violations = new ConcurrentLinkedQueue<>();
   private final Map<Mechanism, Long> useCounts = new ConcurrentHashMap<>();
   private final long startNanos = System.nanoTime();

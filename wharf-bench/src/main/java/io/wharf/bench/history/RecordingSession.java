@@ -21,6 +21,7 @@ final class RecordingSession implements AutoCloseable {
   final int coordinatorIndex;
   final Session session;
   private final Recorder recorder;
+  private Footprint footprint = new Footprint();
   private boolean isInTransaction;
   private boolean mayHaveCommitted;
 
@@ -50,6 +51,7 @@ final class RecordingSession implements AutoCloseable {
   Call call(String kind, Category category, Body body) {
     long sentNanos = recorder.getElapsedNanos();
     mayHaveCommitted = false;
+    footprint = new Footprint();
     Outcome outcome = Outcome.SUCCEEDED;
     String sqlState = "";
     String message = "";
@@ -77,11 +79,19 @@ final class RecordingSession implements AutoCloseable {
     }
     isInTransaction = false;
     recorder.calls.add(call);
+    recorder.tracedCalls.add(new CauseChecker.TracedCall(call, footprint));
+    footprint = new Footprint();
     return call;
+  }
+
+  /** Declares one of the rows, or groups of rows, to which the current call is limited. */
+  void declareRow(String tableName, long key, boolean isWritten) {
+    footprint.addRow(tableName, key, isWritten);
   }
 
   /** Returns the rows as text, with NULL as the empty string. */
   List<List<String>> query(String sql) throws SQLException {
+    footprint.addStatement(sql);
     try (PreparedStatement statement = session.getConnection().prepareStatement(sql);
         ResultSet resultSet = statement.executeQuery()) {
       List<List<String>> rows = new ArrayList<>();
@@ -102,6 +112,7 @@ final class RecordingSession implements AutoCloseable {
 
   /** Returns the row count of the last statement in {@code sql}. */
   long execute(String sql) throws SQLException {
+    footprint.addStatement(sql);
     try (Statement statement = session.getConnection().createStatement()) {
       statement.execute(sql);
       long rowCount;
@@ -114,6 +125,7 @@ final class RecordingSession implements AutoCloseable {
 
   /** Sends {@code sql} as one batch of the driver, and returns the row count of each execution. */
   int[] executeBatch(String sql, List<List<Long>> parametersByExecution) throws SQLException {
+    footprint.addStatement(sql);
     try (PreparedStatement statement = session.getConnection().prepareStatement(sql)) {
       for (List<Long> parameters : parametersByExecution) {
         for (int index = 0; index < parameters.size(); index++) {

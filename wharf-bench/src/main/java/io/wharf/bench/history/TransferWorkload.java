@@ -71,6 +71,7 @@ final class TransferWorkload implements Workload {
         "transfer",
         Category.OTHER,
         () -> {
+          IntStream.of(ids).forEach(id -> session.declareRow("history_accounts", id, true));
           session.begin("REPEATABLE READ");
           int balance =
               Integer.parseInt(

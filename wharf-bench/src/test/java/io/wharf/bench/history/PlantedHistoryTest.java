@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.wharf.bench.driver.Session.Endpoints;
 import io.wharf.bench.history.Call.Category;
 import io.wharf.bench.history.Call.Outcome;
+import io.wharf.bench.history.CauseChecker.TracedCall;
 import io.wharf.bench.history.ListOperation.ListKey;
 import io.wharf.bench.history.Violation.Promise;
 import java.time.Duration;
@@ -20,6 +21,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.assertj.core.api.ListAssert;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Each check accepts a valid history, and reports one that differs from it by a planted fault. */
 final class PlantedHistoryTest {
@@ -277,6 +280,59 @@ final class PlantedHistoryTest {
         .containsExactly(Promise.CLEAN_FAILURES);
     assertPromises(CallChecker.checkOutcomes(List.of(conflict)))
         .containsExactly(Promise.CLEAN_FAILURES);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          40001 | UPDATE history_a | UPDATE history_a | 100 | true
+          40001 | UPDATE history_a | UPDATE history_a | 90 | false
+          40001 | UPDATE history_a | UPDATE history_b | 100 | false
+          40001 | UPDATE history_a | OPTIMIZE history_a | 100 | false
+          40001 | TABLE history_a | UPDATE history_a | 100 | false
+          40001 | TABLE history_a | DROP TABLE history_a | 100 | true
+          72000 | UPDATE history_a | VACUUM | 100 | true
+          72000 | UPDATE history_a | VACUUM | 90 | false
+          72000 | UPDATE history_a | OPTIMIZE history_a PURGE | 90 | true
+          72000 | TABLE history_a FOR VERSION AS OF 1 | VACUUM | 90 | true
+          72000 | TABLE history_a FOR VERSION AS OF 1 | VACUUM | 110 | false
+          58030 | TABLE history_a | a node is unreachable | 90 | true
+          58030 | TABLE history_a | a node is unreachable | 50 | false
+          53000 | TABLE history_a | all nodes reachable | 100 | false
+          53200 | TABLE history_a | a node is unreachable | 100 | false
+          """)
+  void reportsAFailureWithoutACause(
+      String sqlState, String sql, String otherSql, int otherSecond, boolean isCause) {
+    assertPromises(
+            CauseChecker.checkCauses(
+                List.of(
+                    traceCall(createCall(sql, Category.OTHER, 99, 101, Outcome.FAILED, sqlState)),
+                    traceCall(createSuccess(otherSql, Category.OTHER, otherSecond)))))
+        .hasSize(isCause ? 0 : 1);
+  }
+
+  @Test
+  void reportsAConflictOfWritersOfDifferentRows() {
+    TracedCall loser =
+        traceCall(createCall("UPDATE history_a", Category.WRITE, 0, 2, Outcome.FAILED, "40001"));
+    TracedCall other = traceCall(createSuccess("UPDATE history_a", Category.WRITE, 1));
+    loser.footprint().addRow("history_a", 1, true);
+    other.footprint().addRow("history_a", 2, true);
+    other.footprint().addRow("history_a", 1, false);
+    assertPromises(CauseChecker.checkCauses(List.of(loser, other)))
+        .containsExactly(Promise.CLEAN_FAILURES);
+
+    loser.footprint().addRow("history_a", 2, false);
+    assertPromises(CauseChecker.checkCauses(List.of(loser, other))).isEmpty();
+  }
+
+  /** The kind of {@code call} is also its text. */
+  private static TracedCall traceCall(Call call) {
+    Footprint footprint = new Footprint();
+    footprint.addStatement(call.kind());
+    return new TracedCall(call, footprint);
   }
 
   @Test

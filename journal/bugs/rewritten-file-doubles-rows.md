@@ -42,6 +42,6 @@ An empty table takes no sample, so it pays only for the digest. This is an ADD F
 
 In one run, the store grew by 8,100 bytes less under each of the first two builds. The digest costs 15%: 0.07 CPU seconds and 20 stored bytes for each file. Extrapolated to 12,000 files, that is 9 seconds on 100 cores, and 240 kB.
 
-**Left.** A file in which under two thirds of the rows are live in the table is added, unless it equals one adopted file. New files are compared with each other only by digest.
+**Left.** A file in which under two thirds of the rows are live in the table is added, unless it equals one adopted file, or since [a later fix](compaction-with-new-rows-doubles-rows.md) contains one. New files are compared with each other only by digest.
 
 **Test.** `RewrittenFilesTest` and `changed_file_is_not_recognized.py`.

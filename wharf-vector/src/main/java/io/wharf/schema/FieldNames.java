@@ -18,6 +18,12 @@ public final class FieldNames {
   /** The property of a table whose columns CREATE TABLE AS took from a query. */
   public static final String CREATED_FROM_QUERY = "created_from_query";
 
+  /**
+   * The property of a table with {@code unknown_former_names} that has had no two unrecorded
+   * renames, but may be a copy.
+   */
+  public static final String PRESUMED_COPY = "presumed_copy";
+
   private final TableDefinition table;
   private final Map<String, Field> fieldsByName = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
   private final Map<String, Field> fieldsByFormerName =
@@ -94,6 +100,15 @@ public final class FieldNames {
 
   public boolean hasUnknownFormerNames() {
     return table.getProperty(TableProperty.UNKNOWN_FORMER_NAMES);
+  }
+
+  /**
+   * Returns whether this table, or the one that it is LIKE, may have had two unrecorded renames.
+   */
+  public boolean mayHaveUnrecordedRenames() {
+    return hasUnknownFormerNames()
+        && !table.properties().containsKey(PRESUMED_COPY)
+        && (table.schemaVersion() > 2 || table.getLikeSourceId() != 0);
   }
 
   /** Returns a map whose keys ignore case. It has no dropped column. */

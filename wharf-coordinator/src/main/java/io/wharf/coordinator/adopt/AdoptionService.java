@@ -55,6 +55,7 @@ public final class AdoptionService {
    * The changes of one statement, which adds {@code rowCount} live rows in {@code files}.
    *
    * @param rowMarkers by file id: see {@link LoadedFile#createRowMarker}
+   * @param containingFileIds the files in which {@link ContainedFiles} finds an adopted one
    * @param absentDigests those that the added files would have left under other paths
    */
   public record AdoptionPlan(
@@ -62,6 +63,7 @@ public final class AdoptionService {
       List<DataFile> files,
       long rowCount,
       Map<Long, UUID> rowMarkers,
+      Set<Long> containingFileIds,
       List<UUID> absentDigests) {
     /** Omits the rows of files that have no deleted rows. The ledger still records those files. */
     public AdoptionPlan removeFiles(Set<Long> fileIds) {
@@ -78,6 +80,7 @@ public final class AdoptionService {
           kept,
           rowCount - countRows(files) + countRows(kept),
           rowMarkers,
+          containingFileIds,
           absentDigests);
     }
   }
@@ -172,8 +175,7 @@ public final class AdoptionService {
     changes.addAll(
         Change.EditAdoptions.planAddition(
             tableId, aliases.stream().map(LocationAliases::computeDigest).toList()));
-    return planAdoption(
-        changes, definition, sources, absentDigests, snapshot.getSequence(), cancellation);
+    return planAdoption(changes, definition, sources, absentDigests, snapshot, cancellation);
   }
 
   /**
@@ -258,6 +260,7 @@ public final class AdoptionService {
     }
     Map<String, String> properties = new HashMap<>(definition.properties());
     properties.put(TableProperty.UNKNOWN_FORMER_NAMES.name(), "true");
+    properties.put(FieldNames.PRESUMED_COPY, "true");
     return definition.withProperties(Map.copyOf(properties));
   }
 
@@ -349,7 +352,7 @@ public final class AdoptionService {
         source.definition(),
         source.files(),
         List.of(),
-        snapshot.getSequence(),
+        snapshot,
         cancellation);
   }
 
@@ -385,7 +388,7 @@ public final class AdoptionService {
       TableDefinition table,
       List<SourceFile> sources,
       List<UUID> absentDigests,
-      long startSequence,
+      Snapshot snapshot,
       Cancellation cancellation) {
     List<SourceFile> realSources = sources.stream().map(SourceFile::withRealPath).toList();
     directories.recordDirectories(
@@ -393,9 +396,11 @@ public final class AdoptionService {
     List<DataFile> files = new ArrayList<>();
     Map<Long, DeletionVector> sourceDeletes = new HashMap<>();
     Map<Long, UUID> rowDigests = new HashMap<>();
+    ContainedFiles containedFiles = new ContainedFiles(snapshot.getFileLedger(), table.id());
+    Map<Long, List<UUID>> hashMarkers = new HashMap<>();
     Map<String, Integer> addedNames = new HashMap<>();
     AtomicLong encodedFileBytes = new AtomicLong();
-    new FileBatches(scheduler, startSequence, cancellation)
+    new FileBatches(scheduler, snapshot.getSequence(), cancellation)
         .<SourceFile, AdoptionResult>callWorkers(
             realSources, (context, batch) -> AdoptFiles.create(context, table, batch))
         .forEachOrdered(
@@ -405,6 +410,13 @@ public final class AdoptionService {
                       result.encodedFiles().stream().mapToLong(file -> file.length).sum()));
               files.addAll(result.decodeFiles());
               rowDigests.putAll(result.rowDigests());
+              result
+                  .smallestHashes()
+                  .forEach(
+                      (fileId, hashes) -> {
+                        hashMarkers.put(fileId, ContainedFiles.createMarkers(hashes));
+                        containedFiles.addFile(fileId, hashes);
+                      });
               sourceDeletes.putAll(result.positionDeletes());
               addedNames.putAll(result.addedNames());
             });
@@ -413,14 +425,22 @@ public final class AdoptionService {
     sourceDeletes.forEach(
         (fileId, deleted) -> positionDeletes.put(requireNonNull(newIds.get(fileId)), deleted));
     Map<Long, UUID> rowMarkers = new HashMap<>();
+    Map<Long, List<UUID>> allMarkers = new HashMap<>();
     rowDigests.forEach(
-        (fileId, digest) ->
-            rowMarkers.put(requireNonNull(newIds.get(fileId)), LoadedFile.createRowMarker(digest)));
+        (fileId, digest) -> {
+          long newId = requireNonNull(newIds.get(fileId));
+          UUID marker = LoadedFile.createRowMarker(digest);
+          rowMarkers.put(newId, marker);
+          allMarkers.put(
+              newId,
+              Stream.concat(Stream.of(marker), requireNonNull(hashMarkers.get(fileId)).stream())
+                  .toList());
+        });
     List<Change> changes = new ArrayList<>(earlierChanges);
     changes.replaceAll(
         change ->
             change instanceof Change.RecordAdoption adoption
-                ? addRowMarkers(adoption, files, rowMarkers)
+                ? addRowMarkers(adoption, files, allMarkers)
                 : change);
     TableDefinition mapped = table;
     if (!addedNames.isEmpty()) {
@@ -436,12 +456,13 @@ public final class AdoptionService {
         countRows(files)
             - positionDeletes.values().stream().mapToLong(DeletionVector::cardinality).sum(),
         rowMarkers,
+        containedFiles.findContainingFiles().stream().map(newIds::get).collect(Collectors.toSet()),
         absentDigests);
   }
 
   private static Change addRowMarkers(
-      Change.RecordAdoption adoption, List<DataFile> files, Map<Long, UUID> rowMarkers) {
-    Map<UUID, UUID> markersByPath = new HashMap<>();
+      Change.RecordAdoption adoption, List<DataFile> files, Map<Long, List<UUID>> rowMarkers) {
+    Map<UUID, List<UUID>> markersByPath = new HashMap<>();
     files.forEach(
         file ->
             markersByPath.put(
@@ -450,11 +471,7 @@ public final class AdoptionService {
     return new Change.RecordAdoption(
         adoption.tableId(),
         adoption.files().stream()
-            .map(
-                file -> {
-                  UUID marker = markersByPath.get(file.pathDigest());
-                  return marker == null ? file : file.withMarker(marker);
-                })
+            .map(file -> file.withMarkers(markersByPath.getOrDefault(file.pathDigest(), List.of())))
             .toList(),
         adoption.addsCopies());
   }

@@ -46,10 +46,11 @@ import org.roaringbitmap.RoaringBitmap;
  * their rows, as after another engine's compaction.
  *
  * <p>A row digest recognizes the rewrite of one adopted file, whatever has since happened to its
- * rows. A sample recognizes live rows of any origin, however they are divided among files.
+ * rows. The smallest row hashes likewise recognize a file that contains an adopted one. A sample
+ * recognizes live rows of any origin, however they are divided among files.
  *
  * <p>Invariant: a file is skipped only for an exact digest, or after the lookup of all its rows. A
- * sample or an inexact digest can only refuse it.
+ * sample, the smallest hashes or an inexact digest can only refuse it.
  */
 record RewrittenFiles(StatementExecutor executor, StatementScope scope, long tableId) {
   private static final int MAX_SAMPLE_ROW_COUNT = 64;
@@ -74,6 +75,12 @@ record RewrittenFiles(StatementExecutor executor, StatementScope scope, long tab
             .filter(file -> reasons.containsKey(file.id()) && RowDigest.isExact(file.rowCount()))
             .map(DataFile::id)
             .collect(Collectors.toSet());
+    plan.containingFileIds()
+        .forEach(
+            id ->
+                reasons.putIfAbsent(
+                    id,
+                    "it has, alone or with other new files, all sampled rows of an adopted file"));
     if (reasons.isEmpty() || option == CopiedFiles.SKIP) {
       reasons.putAll(findRepeatedRows(plan.removeFiles(reasons.keySet())));
     }

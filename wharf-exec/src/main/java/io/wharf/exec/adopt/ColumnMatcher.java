@@ -112,7 +112,7 @@ final class ColumnMatcher {
         if (fieldIds.get(index) == NameMapping.NO_FIELD) {
           requireAllFields(footer.getColumns().get(index).getName(), suppliedFieldIds);
         } else if (!hasIds && !knownNames.containsKey(footer.getColumns().get(index).getName())) {
-          requireEarlierFields(
+          requireFormerHolders(
               footer.getColumns().get(index).getName(), fieldIds.get(index), suppliedFieldIds);
         }
       }
@@ -150,13 +150,17 @@ final class ColumnMatcher {
     }
   }
 
-  /** A column that was added later may have taken {@code name} from one that has no values. */
-  private void requireEarlierFields(String name, int fieldId, Set<Integer> suppliedFieldIds) {
+  /**
+   * A column that was added later may have taken {@code name} from one that has no values. After
+   * two unrecorded renames, so may any other column.
+   */
+  private void requireFormerHolders(String name, int fieldId, Set<Integer> suppliedFieldIds) {
     for (Field field : table.fields()) {
-      if (field.id() < fieldId && !suppliedFieldIds.contains(field.id())) {
+      if ((field.id() < fieldId || names.mayHaveUnrecordedRenames())
+          && !suppliedFieldIds.contains(field.id())) {
         throw WharfException.format(
             SqlState.AMBIGUOUS_COLUMN,
-            "it has \"%1$s\" and lacks the earlier column \"%2$s\", whose former names may be unknown: if that column was never named \"%1$s\", run ALTER TABLE ... SET (unknown_former_names = false); otherwise load the file through a staging table",
+            "it has \"%1$s\" and lacks column \"%2$s\", whose former names may be unknown: if that column was never named \"%1$s\", run ALTER TABLE ... SET (unknown_former_names = false); otherwise load the file through a staging table",
             name,
             field.name());
       }

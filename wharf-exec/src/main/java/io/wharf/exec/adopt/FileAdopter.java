@@ -17,6 +17,7 @@ import io.wharf.storage.file.PuffinFiles;
 import io.wharf.storage.parquet.ChunkVerifier.BatchCheck;
 import io.wharf.storage.parquet.ParquetColumn;
 import io.wharf.storage.parquet.ParquetFooter;
+import io.wharf.storage.parquet.RowGroup;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -38,7 +39,9 @@ public final class FileAdopter {
   /** A file of at most this size is fetched with one request. */
   private static final int MAX_LOADED_FILE_BYTES = 512 << 10;
 
-  private record AdoptedFile(DataFile file, UUID rowDigest, RoaringBitmap deletedPositions) {}
+  @SuppressWarnings("ArrayRecordComponent")
+  private record AdoptedFile(
+      DataFile file, UUID rowDigest, long[] smallestHashes, RoaringBitmap deletedPositions) {}
 
   private final TableDefinition table;
   private final ExternalFiles externalFiles;
@@ -72,6 +75,8 @@ public final class FileAdopter {
         adopted.stream().map(AdoptedFile::file).toList(),
         adopted.stream()
             .collect(Collectors.toMap(file -> file.file().id(), AdoptedFile::rowDigest)),
+        adopted.stream()
+            .collect(Collectors.toMap(file -> file.file().id(), AdoptedFile::smallestHashes)),
         storePositionDeletes(adopted, store, startSequence),
         matcher.getAddedNames());
   }
@@ -129,7 +134,8 @@ public final class FileAdopter {
                   new DataFile.PartitionKey(entry.partitionSpecId(), entry.partitionValues()),
                   footer,
                   fieldIds);
-      RowDigest digest = new RowDigest(footer.getRowCount());
+      RowDigest digest =
+          new RowDigest(footer.getRowGroups().stream().mapToLong(RowGroup::getRowCount).toArray());
       for (ParquetColumn column : columns) {
         int fieldId = fieldIds.get(footer.getColumns().indexOf(column));
         checks.merge(
@@ -137,15 +143,16 @@ public final class FileAdopter {
             digest.createColumnConsumer(fieldId, column.getType()),
             PartitionCheck::combineChecks);
       }
-      verifier.verifyColumns(input, footer, columns, checks);
       DataFile file = checker.createDataFile();
       requireNonNull(file.adoption())
           .constants()
           .forEach((fieldId, value) -> digest.addConstant(table.getField(fieldId), value));
+      verifier.verifyColumns(input, footer, columns, checks);
       return Optional.of(
           new AdoptedFile(
               file,
               digest.computeDigest(),
+              digest.computeSmallestHashes(),
               entry == null
                   ? new RoaringBitmap()
                   : deleteResolver.findDeletedPositions(

@@ -13,6 +13,7 @@ import io.wharf.vector.ColumnVector;
 import io.wharf.vector.Hashing;
 import java.util.Arrays;
 import java.util.List;
+import java.util.PrimitiveIterator;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -29,14 +30,29 @@ public final class RowDigest {
    */
   private static final int MAX_SUM_COUNT = 1 << 20;
 
+  /** Of a larger file's row group, only this many rows can be among the smallest hashes. */
+  private static final int MAX_GROUP_SUM_COUNT = 1 << 22;
+
   private final long rowCount;
   private final long[] hashes;
+  private final SmallestHashes smallestHashes = new SmallestHashes();
+  private final PrimitiveIterator.OfLong groupRowCounts;
+
+  /** What the constant columns add to the sum of each row. */
+  private long constantSum;
+
+  /** The sums of the current row group, which starts at {@link #groupStart}, of a larger file. */
+  private long[] groupSums = new long[0];
+
+  private long groupStart;
+  private long groupEnd;
 
   /** Allocated at first use, because {@link ContentVerifier} makes large files wait. */
   private long @Nullable [] allocatedSums;
 
-  RowDigest(long rowCount) {
-    this.rowCount = rowCount;
+  RowDigest(long[] groupRowCounts) {
+    this.groupRowCounts = Arrays.stream(groupRowCounts).iterator();
+    rowCount = Arrays.stream(groupRowCounts).sum();
     hashes = new long[(int) Math.min(rowCount, Batch.MAX_ROWS)];
   }
 
@@ -52,7 +68,10 @@ public final class RowDigest {
     return allocatedSums;
   }
 
-  /** Returns the consumer of all batches of a column, which must arrive in the file's order. */
+  /**
+   * Returns the consumer of all batches of a column, which must arrive in the file's order. All
+   * columns of a row group must precede the next group.
+   */
   BatchCheck createColumnConsumer(int fieldId, Type storedType) {
     return new BatchCheck() {
       private int firstRow;
@@ -61,26 +80,44 @@ public final class RowDigest {
       public void checkBatch(ColumnVector values, int count, ColumnStatistics measured) {
         hashValues(fieldId, storedType, values, count);
         long[] sums = getSums();
-        if (sums.length == 1) {
+        if (isExact(rowCount)) {
+          for (int row = 0; row < count; row++) {
+            sums[firstRow + row] += hashes[row];
+          }
+        } else {
           sums[0] += Arrays.stream(hashes, 0, count).sum();
-          return;
-        }
-        for (int row = 0; row < count; row++) {
-          sums[firstRow + row] += hashes[row];
+          addGroupHashes(firstRow, count);
         }
         firstRow += count;
       }
     };
   }
 
-  /** Adds a column that has {@code value} in every row. */
+  private void addGroupHashes(long firstRow, int count) {
+    while (count > 0 && firstRow >= groupEnd) {
+      sampleRows(groupSums);
+      groupStart = groupEnd;
+      groupEnd += groupRowCounts.nextLong();
+      groupSums = new long[(int) Math.min(groupEnd - groupStart, MAX_GROUP_SUM_COUNT)];
+    }
+    int offset = (int) (firstRow - groupStart);
+    for (int row = 0; row < count && row < groupSums.length - offset; row++) {
+      groupSums[offset + row] += hashes[row];
+    }
+  }
+
+  private void sampleRows(long[] sums) {
+    for (long sum : sums) {
+      smallestHashes.addHash(Hashing.mix(sum + constantSum));
+    }
+  }
+
+  /** Adds a column that has {@code value} in every row. It must precede the other columns. */
   void addConstant(Field field, Value value) {
     ColumnBuilder column = new ColumnBuilder(field.type());
     column.appendValue(value);
     hashValues(field.id(), field.type(), column.getView(), 1);
-    long[] sums = getSums();
-    long term = hashes[0] * (rowCount / sums.length);
-    Arrays.setAll(sums, index -> sums[index] + term);
+    constantSum += hashes[0];
   }
 
   /** A NULL has the hash 0, so that a column of NULLs equals a missing one. */
@@ -97,7 +134,14 @@ public final class RowDigest {
   }
 
   UUID computeDigest() {
-    long sum = Arrays.stream(getSums()).map(Hashing::mix).sum();
+    long term = constantSum * (rowCount / getSums().length);
+    long sum = Arrays.stream(getSums()).map(rowSum -> Hashing.mix(rowSum + term)).sum();
     return UUID.nameUUIDFromBytes(("rows " + rowCount + " " + sum).getBytes(UTF_8));
+  }
+
+  /** Must be called once, after the last column. See {@link SmallestHashes#toSortedArray}. */
+  long[] computeSmallestHashes() {
+    sampleRows(isExact(rowCount) ? getSums() : groupSums);
+    return smallestHashes.toSortedArray();
   }
 }

@@ -319,6 +319,9 @@ final class TableDefinitionBuilder {
         .ifPresent(
             unknown ->
                 properties.put(TableProperty.UNKNOWN_FORMER_NAMES.name(), unknown.toString()));
+    if (names.hasUnknownFormerNames() && !names.mayHaveUnrecordedRenames()) {
+      properties.put(FieldNames.PRESUMED_COPY, "true");
+    }
   }
 
   void setMembership(String domainName, List<TombstoneSet> sets, boolean isCopy) {

@@ -65,9 +65,9 @@ public record LoadedFile(
     return digest.version() == ROW_MARKER_VERSION;
   }
 
-  public LoadedFile withMarker(UUID marker) {
+  public LoadedFile withMarkers(List<UUID> markers) {
     List<UUID> digests = new ArrayList<>(fingerprints);
-    digests.add(marker);
+    digests.addAll(markers);
     return new LoadedFile(pathDigest, List.copyOf(digests), contentDigest, linkDigest, isExport);
   }
 

@@ -217,6 +217,31 @@ class AdoptedColumnsTest extends ExternalFileTestBase {
     assertThat(client.query("TABLE t ORDER BY id")).isEqualTo("1 null 10, 2 20 21");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"SELECT 1", "ALTER TABLE t RENAME TO u; CREATE TABLE t (LIKE u); DROP TABLE u"})
+  void refusesNameThatTwoUnrecordedRenamesMayHavePassedOn(String script) throws IOException {
+    writeFile("old.parquet", "SELECT 1 AS id, 10 AS hub");
+    // The columns were (id, depot, hub), and log format 1 or 2 renamed the last two.
+    client.execute(
+        "CREATE TABLE t (id integer, hub integer, last_hub integer)",
+        "ALTER TABLE t SET (auto_compaction = false)",
+        "ALTER TABLE t SET (unknown_former_names = true)");
+    client.execute(script.split(";", -1));
+
+    assertThat(client.tryExecute(formatAddFiles(""))).isEqualTo("42702");
+  }
+
+  @Test
+  void tableWithWrittenRowsAdoptsFileThatLacksLastColumn() throws IOException {
+    writeFile("old.parquet", "SELECT 1 AS id, 10 AS hub");
+    client.execute("CREATE TABLE t AS SELECT 2 AS id, 20 AS hub, 21 AS last_hub");
+
+    client.execute(formatAddFiles(""));
+
+    assertThat(client.query("TABLE t ORDER BY id")).isEqualTo("1 10 null, 2 20 21");
+  }
+
   @Test
   void backfillBesideAlterTableLosesNoColumn() throws IOException {
     writeFile("a.parquet", "SELECT 2 AS id, 20 AS cost");

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** ADD FILES notices rows that the table has or had, in files with other bytes. */
@@ -110,6 +111,49 @@ class RewrittenFilesTest extends ExternalFileTestBase {
     client.execute(formatAddFiles("compacted.parquet", "exclude"), formatAddFiles(""));
 
     assertThat(client.query(COUNTS)).isEqualTo("9500 9500");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "SELECT 1 | 90000",
+        "SELECT 1 | 1100000",
+        "UPDATE t SET name = '' | 9000",
+        "DELETE FROM t WHERE id % 10 > 0 | 9000",
+        "DELETE FROM t | 20000"
+      })
+  void refusesCompactedFileWithFewLiveRows(String change, int rowCount) throws IOException {
+    writeFile("hub=1/a.parquet", selectRows(0, 4_000));
+    writeFile("hub=1/b.parquet", selectRows(4_000, 9_000));
+    client.execute(
+        CREATE_TABLE + " WITH (partitioning = 'hub')", formatAddFiles(""), change, "OPTIMIZE t");
+    writeFile("hub=1/compacted.parquet", selectRows(0, rowCount) + " ORDER BY hash(id)");
+
+    assertRefusedDespiteSkip();
+  }
+
+  @Test
+  void refusesOutputsThatDivideAdoptedFile() throws IOException {
+    writeFile("a.parquet", selectRows(0, 1_000));
+    client.execute(CREATE_TABLE, formatAddFiles(""));
+    for (int index = 0; index < 10; index++) {
+      writeFile(
+          "compacted" + index + ".parquet", selectRows(0, 10_000) + " WHERE id % 10 = " + index);
+    }
+
+    assertRefusedDespiteSkip();
+  }
+
+  @Test
+  void refusesCompactionOfManySmallFiles() throws IOException {
+    for (int index = 0; index < 50; index++) {
+      writeFile(index + ".parquet", selectRows(100 * index, 100 * index + 100));
+    }
+    client.execute(CREATE_TABLE, formatAddFiles(""));
+    writeFile("compacted.parquet", selectRows(0, 50_000));
+
+    assertRefusedDespiteSkip();
   }
 
   private void assertRefusedDespiteSkip() {

@@ -89,10 +89,23 @@ public final class KeyedTransaction {
       firstRun = entry;
     } else {
       overlappingRun = entry.result().sequence() <= base.getSequence() ? entry : null;
-      throw entry.key().aborted()
-          ? entry.createReuseError()
-          : createOverlapError(entry.key(), entry.result().sequence());
+      throw createUsedKeyError(entry);
     }
+  }
+
+  /** Throws the error of {@link #checkKey} if this is no retry, and {@code newest} has the key. */
+  void requireNoOverlap(KeyFinder finder, Snapshot newest) {
+    IdempotencyKeys.Entry entry =
+        isRetry() ? null : finder.findEntry(newest, keyName, checkedSequence);
+    if (entry != null) {
+      throw createUsedKeyError(entry);
+    }
+  }
+
+  private static WharfException createUsedKeyError(IdempotencyKeys.Entry entry) {
+    return entry.key().aborted()
+        ? entry.createReuseError()
+        : createOverlapError(entry.key(), entry.result().sequence());
   }
 
   /**

@@ -377,11 +377,27 @@ public final class TransactionController {
    */
   public Snapshot beginStatement(boolean requiresFreshSnapshot) {
     Snapshot newest = getNewestSnapshot(requiresFreshSnapshot);
-    Snapshot snapshot = trackConflict(() -> getTransaction().beginStatement(newest));
+    Snapshot snapshot =
+        trackConflict(() -> callValidation(newest, () -> getTransaction().beginStatement(newest)));
     if (keyed != null) {
       keyed.checkKey(commits.getKeyFinder(), newest, getTransaction().getBase());
     }
     return snapshot;
+  }
+
+  /**
+   * Calls {@code validation}, which moves the transaction to {@code newest}. If another run has
+   * committed the key there, that run may be the cause of a failure, so the overlap is reported.
+   */
+  private <T> T callValidation(Snapshot newest, Supplier<T> validation) {
+    try {
+      return validation.get();
+    } catch (WharfException e) {
+      if (keyed != null) {
+        keyed.requireNoOverlap(commits.getKeyFinder(), newest);
+      }
+      throw e;
+    }
   }
 
   /** Returns the newest committed snapshot, which may be stale in {@code last_known} mode. */
@@ -705,8 +721,15 @@ public final class TransactionController {
             .toList(),
         false,
         cancellation);
-    getTransaction().validateBeforeCommit(commits.getLastKnownSnapshot());
-    return committer.commit(requestFactory.get(), keyed, getSettings(), cancellation);
+    Snapshot newest = commits.getLastKnownSnapshot();
+    CommitRequest validated =
+        callValidation(
+            newest,
+            () -> {
+              getTransaction().validateBeforeCommit(newest);
+              return requestFactory.get();
+            });
+    return committer.commit(validated, keyed, getSettings(), cancellation);
   }
 
   private void forgetConflicts() {

@@ -114,6 +114,32 @@ class IdempotencyReplayTest extends InProcessClusterTest {
     assertDurableResult(ROWS, "1 0, 2 0, 3 0");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        INSERT + " | " + ROWS,
+        "CREATE TABLE u (id int) | " + ROWS,
+        "CREATE TABLE u (id int) | COMMIT",
+        "CREATE SCHEMA overlapping_run | " + ROWS
+      })
+  void overlappingRunGetsNoErrorFromTheFirstRunsChanges(String script) {
+    List<String> statements = List.of(script.split(" \\| "));
+    first.execute("ALTER TABLE t SET (unique_key = 'id')");
+    second.execute("BEGIN", setKey(), statements.getFirst());
+    first.execute("BEGIN", setKey(), statements.getFirst(), "COMMIT");
+    assertThat(second.tryExecute(statements.getLast())).isEqualTo("40001");
+    second.execute("ROLLBACK", "BEGIN", setKey(), statements.getFirst(), "COMMIT");
+  }
+
+  @Test
+  void keyedRunGetsUniqueViolationFromAnotherTransaction() {
+    first.execute("ALTER TABLE t SET (unique_key = 'id')");
+    second.execute("BEGIN", setKey(), INSERT);
+    first.execute(INSERT);
+    assertThat(second.tryExecute(ROWS)).isEqualTo("23505");
+    second.execute("ROLLBACK");
+  }
+
   @Test
   void overlappingRunCommitsOnlyIfItHadTheResultsOfTheFirst() {
     String update = "UPDATE t SET v = v + 1";

@@ -1,5 +1,6 @@
 package io.wharf.server.protocol;
 
+import io.wharf.sql.ast.SessionCommand;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.wharf.coordinator.client.ClientChannel.MemoryCharge;
@@ -47,6 +48,7 @@ final class ParsedStatement implements AutoCloseable {
   private final @Nullable List<ResultColumn> resultColumns;
   private final boolean isQuery;
   private final boolean isBatchCandidate;
+  private final boolean endsTransaction;
   private final @Nullable Conventions conventions;
   private final String executedName;
   private final long retainedBytes;
@@ -66,6 +68,7 @@ final class ParsedStatement implements AutoCloseable {
     resultColumns = prepared == null ? null : prepared.resultColumns();
     isQuery = prepared != null && prepared.isQuery();
     isBatchCandidate = prepared != null && BatchBinder.isCandidate(prepared.statement());
+    endsTransaction = prepared != null && endsTransaction(prepared.statement());
     conventions = prepared == null ? null : prepared.conventions();
     executedName = prepared == null ? "" : getExecutedName(prepared.statement());
     retainedBytes =
@@ -89,6 +92,16 @@ final class ParsedStatement implements AutoCloseable {
 
   boolean isBatchCandidate() {
     return isBatchCandidate;
+  }
+
+  boolean endsTransaction() {
+    return endsTransaction;
+  }
+
+  /** Returns whether {@code statement} ends the current transaction, explicit or implicit. */
+  static boolean endsTransaction(Statement statement) {
+    return statement instanceof SessionCommand.Commit
+        || statement instanceof SessionCommand.Rollback;
   }
 
   boolean hasText(String expected) {

@@ -326,7 +326,6 @@ final class QueryProcessor implements AutoCloseable {
     String recordedText =
         QueryRegistry.redactText(parsed.stream().map(SourceStatement::statement).toList(), text);
     for (int i = 0; i < parsed.size(); i++) {
-      TransactionStatus previousStatus = session.getTransactionStatus();
       channel.setFollowingStatement(i < parsed.size() - 1);
       String commandTag;
       try {
@@ -334,7 +333,9 @@ final class QueryProcessor implements AutoCloseable {
       } finally {
         channel.setFollowingStatement(null);
       }
-      closePortalsIfTransactionEnded(previousStatus);
+      if (ParsedStatement.endsTransaction(parsed.get(i).statement())) {
+        channel.closePortals(null);
+      }
       if (i == parsed.size() - 1) {
         commitImplicitTransaction();
       }
@@ -505,7 +506,9 @@ final class QueryProcessor implements AutoCloseable {
       portal.completeExecution();
       pendingCommandTag = batchTags.remove();
     }
-    closePortalsIfTransactionEnded(previousStatus);
+    if (portal.getStatement().endsTransaction()) {
+      channel.closePortals(null);
+    }
     if (previousStatus != TransactionStatus.IDLE
         || session.getTransactionStatus() != TransactionStatus.IDLE) {
       sendPendingCommandTag();
@@ -618,13 +621,6 @@ final class QueryProcessor implements AutoCloseable {
           SqlState.INVALID_CURSOR_NAME, "portal \"%s\" does not exist", name);
     }
     return portal;
-  }
-
-  private void closePortalsIfTransactionEnded(TransactionStatus previousStatus) {
-    if (previousStatus != TransactionStatus.IDLE
-        && session.getTransactionStatus() == TransactionStatus.IDLE) {
-      channel.closePortals(null);
-    }
   }
 
   @Override

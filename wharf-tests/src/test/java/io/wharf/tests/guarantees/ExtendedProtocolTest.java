@@ -136,6 +136,24 @@ class ExtendedProtocolTest extends WireProtocolTest {
     assertThat(executePortal("failing", 0)).isEqualTo("22012");
   }
 
+  @ParameterizedTest
+  @CsvSource({"ROLLBACK, false", "COMMIT, false", "ROLLBACK, true", "COMMIT, true"})
+  void endOfImplicitTransactionClosesItsPortals(String command, boolean isSimpleQuery)
+      throws IOException {
+    bindPortal("p", "INSERT INTO t VALUES (8, 0), (9, 0) RETURNING id");
+    writeMessage('E', "p", 1);
+    if (isSimpleQuery) {
+      runQuery(command + "; BEGIN");
+    } else {
+      bindPortal("", command);
+      writeMessage('E', "", 0);
+    }
+    assertThat(executePortal("p", 0)).endsWith("34000");
+    runQuery("ROLLBACK");
+    assertThat(second.query("SELECT count(*) FROM t"))
+        .isEqualTo(command.equals("COMMIT") ? "5" : "3");
+  }
+
   @Test
   void rollbackToSavepointClosesOnlyLaterPortals() throws IOException {
     runQuery("BEGIN");

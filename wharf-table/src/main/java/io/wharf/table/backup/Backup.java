@@ -2,7 +2,6 @@ package io.wharf.table.backup;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
-import io.wharf.storage.ObjectNames;
 import io.wharf.storage.ObjectStore;
 import io.wharf.table.Snapshot;
 import io.wharf.table.format.Envelope;
@@ -13,7 +12,6 @@ import io.wharf.table.log.Corruption;
 import io.wharf.table.log.SlotNames;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -26,9 +24,9 @@ import org.jspecify.annotations.Nullable;
  * Copies the newest snapshot of a warehouse to another store. It pins nothing: if a collector
  * deletes an object first, it moves to a newer snapshot and copies the difference.
  *
- * <p>Invariant: a snapshot object is written after every object that it names. An object is deleted
- * only if a snapshot at least as old as the written one named it, and the written one does not, so
- * no later snapshot needs it. Concurrent and interrupted runs therefore need no lock.
+ * <p>Invariant: a snapshot object is written after every object that it names, and only the newest
+ * one counts. Concurrent and interrupted runs need no lock, because {@link BackupSweeper} deletes
+ * nothing that a later snapshot can name.
  */
 public final class Backup {
   private static final int MAX_ROUND_COUNT = 50;
@@ -80,6 +78,29 @@ public final class Backup {
     }
     CommitLog log = StoreContent.openLog(source);
     StoreContent.claim(target, Envelope.BACKUP_MARKER, log.getLatest().getWarehouseId());
+    BackupSweeper sweeper = new BackupSweeper(target);
+    CopyReport report;
+    try {
+      report = copySnapshot(source, log, target, options, sweeper);
+    } catch (IOException | RuntimeException e) {
+      try {
+        sweeper.sweepIfOvertaken();
+      } catch (IOException | RuntimeException sweepFailure) {
+        e.addSuppressed(sweepFailure);
+      }
+      throw e;
+    }
+    if (options.shardCount() == 1) {
+      sweeper.sweepAfterCompletion(report.snapshot());
+    } else {
+      sweeper.sweepIfOvertaken();
+    }
+    return report;
+  }
+
+  private static CopyReport copySnapshot(
+      ObjectStore source, CommitLog log, ObjectStore target, Options options, BackupSweeper sweeper)
+      throws IOException {
     Map<String, Long> storedSizes = KeptObjects.listSizes(target);
     Set<String> storedNames = ConcurrentHashMap.newKeySet();
     storedNames.addAll(storedSizes.keySet());
@@ -90,9 +111,12 @@ public final class Backup {
     List<String> warnings = new ArrayList<>();
     for (int round = 1; ; round++) {
       Map<String, String> sourceNames = new HashMap<>();
-      Snapshot snapshot = PortableSnapshots.detach(log.readToTail(), sourceNames);
+      Snapshot original = log.readToTail();
+      Snapshot snapshot = PortableSnapshots.detach(original, sourceNames);
       ReachableObjects objects = ReachableObjects.of(snapshot);
       objects.getNames().removeIf(name -> !options.includesObject(name));
+      sweeper.addNames(original, storedNames);
+      sweeper.addNames(original, objects.getNames());
       if (round == 1) {
         storedSizes.keySet().retainAll(objects.getNames());
         Set<String> verifiedNames =
@@ -112,8 +136,8 @@ public final class Backup {
       List<Corruption> corruptions = pass.copyObjects(objects, sourceNames, target, storedNames);
       if (corruptions.isEmpty()) {
         if (options.shardCount() == 1) {
-          storedNames.removeAll(objects.getNames());
-          completeBackup(source, target, snapshot, storedNames);
+          requireNotOvertaken(target, snapshot, options.replacesBackup());
+          completeBackup(source, target, snapshot);
         }
         return new CopyReport(snapshot, objects.getNames().size(), pass.getByteCount(), warnings);
       }
@@ -143,8 +167,18 @@ public final class Backup {
     }
   }
 
-  private static void completeBackup(
-      ObjectStore source, ObjectStore target, Snapshot snapshot, Set<String> obsoleteNames)
+  private static void requireNotOvertaken(
+      ObjectStore target, Snapshot snapshot, boolean replacesBackup) throws IOException {
+    Long otherSequence = StoreContent.findBackupSequence(target);
+    if (otherSequence != null && (!replacesBackup || otherSequence > snapshot.getSequence())) {
+      throw WharfException.format(
+          SqlState.CONFIG_FILE_ERROR,
+          "another run has meanwhile completed a backup of version %d in the target, which is kept",
+          otherSequence);
+    }
+  }
+
+  private static void completeBackup(ObjectStore source, ObjectStore target, Snapshot snapshot)
       throws IOException {
     String snapshotName = StoreContent.getSnapshotName(snapshot.getSequence());
     FormerNodes.copyNodes(source, target);
@@ -158,18 +192,5 @@ public final class Backup {
                     source, SlotNames.of(snapshot), snapshot.getSequence()))
             .build();
     target.put(snapshotName, List.of(ByteBuffer.wrap(Envelope.CHECKPOINT.wrap(checkpoint))));
-    for (ObjectStore.ObjectInfo older : target.list(StoreContent.SNAPSHOT_PREFIX)) {
-      if (older.name().compareTo(snapshotName) < 0) {
-        target.delete(older.name());
-      }
-    }
-    StoreContent.createEnvironment(target)
-        .runInParallel(List.copyOf(obsoleteNames), target::delete);
-    parts.deleteObsoleteParts(snapshot.getSequence(), snapshotName, () -> snapshot);
-    target.removeAbandonedWrites(Duration.ZERO);
-    // The deleted objects may hold rows that have been purged since.
-    target.deleteNoncurrentVersions(ObjectNames.DATA_PREFIX);
-    target.deleteNoncurrentVersions(CheckpointParts.PREFIX);
-    target.deleteNoncurrentVersions(StoreContent.SNAPSHOT_PREFIX);
   }
 }

@@ -21,10 +21,11 @@ public final class FormerNodes {
 
   /** Replaces the former nodes of {@code target} by the nodes of a warehouse or a backup. */
   static void copyNodes(ObjectStore source, ObjectStore target) throws IOException {
+    // In this order, a stalled run deletes no node that a newer run has added.
+    List<String> storedNames = listRegistrations(target, SUFFIX);
     List<String> names =
         listRegistrations(
             source, StoreContent.identify(source) == StoreContent.WAREHOUSE ? "" : SUFFIX);
-    List<String> storedNames = listRegistrations(target, SUFFIX);
     StoreContent.createEnvironment(target)
         .runInParallel(
             names.stream().filter(name -> !storedNames.contains(name)).toList(),

@@ -1,5 +1,10 @@
 package io.wharf.tests.guarantees;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -484,6 +489,101 @@ class BackupTest {
     assertThat(stallIndex).isGreaterThan(10);
   }
 
+  /**
+   * An update stalls before the first write under {@code prefix}, while a row is erased and purged.
+   * It continues after a newer update, or just before that one's snapshot.
+   */
+  @ParameterizedTest
+  @ExtendWith(DividedCheckpoints.class)
+  @CsvSource({
+    "data/, 1, false",
+    "data/, 1, true",
+    "data/, 2, false",
+    "checkpoint-parts/, 1, false",
+    "backup/, 1, false"
+  })
+  void stalledUpdateLeavesNoPurgedObjectBesideNewerOne(
+      String prefix, int shardCount, boolean endsFirst) throws Exception {
+    client.execute("DROP TABLE shipments");
+    Backup.run(source, backup, false);
+    client.execute(
+        "CREATE TABLE names WITH (erase_key = 'id', auto_compaction = false, partitioning = 'part') AS SELECT i % 7 AS id, i % 40 AS part FROM generate_series(1, 400) g(i)");
+    CompletableFuture<Void> stall = new CompletableFuture<>();
+    CompletableFuture<Void> resumption = new CompletableFuture<>();
+    ObjectStore stallingTarget =
+        runBeforeWrites(
+            backup,
+            prefix,
+            () -> {
+              stall.complete(null);
+              resumption.join();
+            });
+    FutureTask<Throwable> stalledRun =
+        new FutureTask<>(
+            () ->
+                catchThrowable(
+                    () ->
+                        Backup.run(
+                            copyStore(source),
+                            stallingTarget,
+                            new Backup.Options(true, 0, 0, shardCount))));
+    Thread thread = Thread.ofPlatform().daemon().start(stalledRun);
+    stall.get(1, TimeUnit.MINUTES);
+    client.execute("ERASE FROM names WHERE id = 1", "OPTIMIZE names PURGE", "VACUUM");
+    Runnable finishStalledRun =
+        () -> {
+          resumption.complete(null);
+          Concurrency.waitUntil("the stalled run ends", () -> !thread.isAlive());
+        };
+
+    CopyReport newer =
+        Backup.run(
+            source, endsFirst ? runBeforeWrites(backup, "backup/", finishStalledRun) : backup, true);
+    finishStalledRun.run();
+
+    assertThat(listNames(backup, "backup/"))
+        .containsExactly("backup/" + LogStore.pad(newer.snapshot().getSequence()));
+    assertThat(backup.list("data/")).hasSize(newer.objectCount());
+    // Both runs may store a part of an unchanged table.
+    String partPrefix =
+        CheckpointParts.PREFIX + newer.snapshot().findTable("public", "names").getDefinition().id() + "/";
+    assertThat(listNames(backup, partPrefix))
+        .isNotEmpty()
+        .allMatch(name -> name.endsWith("-" + newer.snapshot().getSequence()));
+    assertThat(Verifier.verify(backup, true).corruptions()).isEmpty();
+  }
+
+  /** The log is copied first, so that it names no object that is written meanwhile. */
+  private static ObjectStore copyStore(ObjectStore store) throws IOException {
+    ObjectStore copy = new MemoryObjectStore();
+    for (String prefix : List.of("log/", "checkpoints/", CheckpointParts.PREFIX, "data/")) {
+      for (ObjectStore.ObjectInfo object : store.list(prefix)) {
+        copy.putIfAbsent(object.name(), store.getExisting(object.name()));
+      }
+    }
+    return copy;
+  }
+
+  private static ObjectStore runBeforeWrites(ObjectStore store, String prefix, Runnable action) {
+    return new ForwardingObjectStore(store) {
+      @Override
+      public void put(String name, List<ByteBuffer> parts) throws IOException {
+        if (name.startsWith(prefix)) {
+          action.run();
+        }
+        super.put(name, parts);
+      }
+
+      @Override
+      public boolean putIfAbsent(String name, byte[] content) throws IOException {
+        if (name.startsWith(prefix)) {
+          action.run();
+        }
+        return super.putIfAbsent(name, content);
+      }
+    };
+  }
+
   private static boolean hasFirstEntry(ObjectStore store) throws IOException {
     byte[] slot = store.get(SlotNames.FIRST_NAME);
     return slot != null && Envelope.ENTRY.hasMagic(slot);
@@ -502,13 +602,7 @@ class BackupTest {
         "the deleted rows are folded into a vector",
         () -> listNames(source, "data/").stream().anyMatch(name -> name.endsWith(".puffin")));
     client.execute("OPTIMIZE shipments PURGE");
-    ObjectStore copy = new MemoryObjectStore();
-    // The log is copied first, so that it names no object that is written meanwhile.
-    for (String prefix : List.of("log/", "checkpoints/", CheckpointParts.PREFIX, "data/")) {
-      for (ObjectStore.ObjectInfo object : source.list(prefix)) {
-        copy.putIfAbsent(object.name(), source.getExisting(object.name()));
-      }
-    }
+    ObjectStore copy = copyStore(source);
     assertThat(Verifier.verify(copy, true).corruptions()).isEmpty();
     List<String> names = listCommittedNames(copy);
     assertThat(names)

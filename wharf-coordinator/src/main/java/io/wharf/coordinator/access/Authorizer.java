@@ -1,5 +1,7 @@
 package io.wharf.coordinator.access;
 
+import static java.util.Objects.requireNonNull;
+
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.EraseDomains;
@@ -39,13 +41,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param temporarySchemaName the session's schema, whose objects have no access list
  * @param checkListener gets each requirement that the role has met, to be validated at COMMIT
+ * @param droppedTables null unless the statement reads an older snapshot than {@code snapshot}
  */
 public record Authorizer(
     Role role,
     Snapshot snapshot,
     String temporarySchemaName,
     TemporaryOwners temporaryOwners,
-    Consumer<CatalogRead> checkListener)
+    Consumer<CatalogRead> checkListener,
+    @Nullable DroppedTableAccess droppedTables)
     implements AccessPolicy {
   /** Returns the privileges of {@code roleName} outside a statement, or throws 42704. */
   public static Authorizer of(String roleName, Snapshot snapshot) {
@@ -54,7 +58,8 @@ public record Authorizer(
         snapshot,
         TableDefinition.TEMPORARY_SCHEMA_PREFIX,
         new TemporaryOwners(roleName),
-        _ -> {});
+        _ -> {},
+        null);
   }
 
   @Override
@@ -75,7 +80,11 @@ public record Authorizer(
 
   @Override
   public void requireGrant(TableDefinition table, Privilege privilege, @Nullable Field column) {
-    if (!ownsTemporaryTable(table)) {
+    if (isDropped(table)) {
+      if (!hasGrant(table, privilege, column)) {
+        throw DroppedTableAccess.createConflict(table);
+      }
+    } else if (!ownsTemporaryTable(table)) {
       requireOnSchema(table.schemaName(), Privilege.USAGE);
       require(
           identifyColumn(table, column),
@@ -86,6 +95,9 @@ public record Authorizer(
 
   @Override
   public boolean hasGrant(TableDefinition table, Privilege privilege, @Nullable Field column) {
+    if (isDropped(table)) {
+      return requireNonNull(droppedTables).hasGrant(role, table, privilege, column);
+    }
     return ownsTemporaryTable(table)
         || (getAccess().hasPrivilege(role, Securable.ofSchema(table.schemaName()), Privilege.USAGE)
             && getAccess().hasPrivilege(role, identifyColumn(table, column), privilege));
@@ -99,7 +111,22 @@ public record Authorizer(
     return getAccess().findPolicies(role, table.id());
   }
 
-  private static Securable identifyColumn(TableDefinition table, @Nullable Field column) {
+  /** Returns whether the role needs privileges on a table that only the pinned snapshot has. */
+  private boolean isDropped(TableDefinition table) {
+    return droppedTables != null
+        && !role.isAdministrator()
+        && !table.schemaName().equals(temporarySchemaName)
+        && droppedTables.isDropped(table);
+  }
+
+  /** A dropped table has no owner. */
+  private void requireNotDropped(TableDefinition table) {
+    if (isDropped(table)) {
+      throw DroppedTableAccess.createConflict(table);
+    }
+  }
+
+  static Securable identifyColumn(TableDefinition table, @Nullable Field column) {
     return column == null
         ? Securable.ofTable(table.id())
         : Securable.ofColumn(table.id(), column.id());
@@ -114,7 +141,12 @@ public record Authorizer(
     Securable object = identifyView(view);
     require(object, Privilege.SELECT, "view " + view.name());
     return new Authorizer(
-        getOwner(object), snapshot, temporarySchemaName, temporaryOwners, checkListener);
+        getOwner(object),
+        snapshot,
+        temporarySchemaName,
+        temporaryOwners,
+        checkListener,
+        droppedTables);
   }
 
   /**
@@ -128,21 +160,29 @@ public record Authorizer(
         snapshot,
         TableDefinition.TEMPORARY_SCHEMA_PREFIX,
         temporaryOwners,
-        checkListener);
+        checkListener,
+        droppedTables);
   }
 
   private Role getOwner(Securable object) {
     return getAccess().getRole(getAccess().getList(object).ownerName());
   }
 
+  private Role getOwner(Catalog.Relation relation) {
+    if (relation instanceof Catalog.Table table) {
+      requireNotDropped(table.definition());
+    }
+    return getOwner(identifyRelation(relation));
+  }
+
   @Override
   public long getOwnerId(Catalog.Relation relation) {
-    return getOwner(identifyRelation(relation)).id();
+    return getOwner(relation).id();
   }
 
   @Override
   public void requireOwnerOfBoth(Catalog.Relation source, TableDefinition table) {
-    Role owner = getOwner(identifyRelation(source));
+    Role owner = getOwner(source);
     if (!getAccess().isOwner(owner, Securable.ofTable(table.id()))) {
       throw WharfException.format(
           SqlState.INSUFFICIENT_PRIVILEGE,
@@ -301,6 +341,7 @@ public record Authorizer(
   }
 
   void requireOwner(TableDefinition table) {
+    requireNotDropped(table);
     if (!ownsTemporaryTable(table)) {
       requireOnSchema(table.schemaName(), Privilege.USAGE);
       requireOwner(Securable.ofTable(table.id()), "table " + table.name());

@@ -84,15 +84,15 @@ public final class SessionUser {
       checkListener.accept(
           new CatalogRead.Membership(loginRole.name(), loginRole.id(), role.name()));
     }
+    boolean usesNewerPrivileges = transaction.pinsSnapshot() && !role.isAdministrator();
     authorizer =
         new Authorizer(
             role,
-            transaction.pinsSnapshot() && !role.isAdministrator()
-                ? transaction.overlayAuthorizedChanges(newest)
-                : snapshot,
+            usesNewerPrivileges ? transaction.overlayAuthorizedChanges(newest) : snapshot,
             temporarySchemaName,
             temporaryOwners,
-            checkListener);
+            checkListener,
+            usesNewerPrivileges ? new DroppedTableAccess(transaction, base, newest) : null);
   }
 
   public List<CatalogRead> listAccessReads() {

@@ -1,6 +1,5 @@
 package io.wharf.server.protocol;
 
-import io.wharf.sql.ast.SessionCommand;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.wharf.coordinator.client.ClientChannel.MemoryCharge;
@@ -9,6 +8,7 @@ import io.wharf.coordinator.client.ClientSession.Prepared;
 import io.wharf.memory.HeapGuard;
 import io.wharf.memory.HeapShare;
 import io.wharf.sql.ast.Command;
+import io.wharf.sql.ast.SessionCommand;
 import io.wharf.sql.ast.Statement;
 import io.wharf.sql.binder.BatchBinder;
 import io.wharf.sql.binder.ResultColumn;

@@ -47,7 +47,9 @@ final class BackupSweeper {
   /** Ends a run that has written the snapshot {@code written}. */
   void sweepAfterCompletion(Snapshot written) throws IOException {
     sweepTarget(
-        hasSnapshotAfter(written.getSequence()) ? StoreContent.readBackupSnapshot(target) : written);
+        hasSnapshotAfter(written.getSequence())
+            ? StoreContent.readBackupSnapshot(target)
+            : written);
     target.removeAbandonedWrites(Duration.ZERO);
   }
 

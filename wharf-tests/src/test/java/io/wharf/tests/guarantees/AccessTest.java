@@ -193,6 +193,43 @@ class AccessTest extends InProcessClusterTest {
     assertThat(user.tryExecute(past)).as("a dropped table of the same name").isEqualTo(DENIED);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          GRANT ALL ON r TO :user | :rebuild; GRANT ALL ON r TO :user | TABLE r | true
+          ALTER TABLE r OWNER TO :user | :rebuild; ALTER TABLE r OWNER TO :user | TABLE r | true
+          GRANT SELECT (id) ON r TO :user | :rebuild; GRANT SELECT (id) ON r TO :user | SELECT id FROM r | true
+          GRANT ALL ON r TO :user | :rebuild; GRANT ALL ON r TO :user | UPDATE r SET id = 2 | false
+          ALTER TABLE r OWNER TO :user | :rebuild; ALTER TABLE r OWNER TO :user | DROP TABLE r | false
+          GRANT ALL ON r TO :user | :rebuild | TABLE r | false
+          GRANT ALL ON r TO :user | DROP TABLE r | TABLE r | false
+          SELECT 1 | :rebuild; GRANT ALL ON r TO :user | TABLE r | false
+          GRANT ALL ON r TO :user | REVOKE ALL ON r FROM :user; :rebuild; GRANT ALL ON r TO :user | TABLE r | false
+          ALTER TABLE r OWNER TO :user | ALTER TABLE r OWNER TO wharf; :rebuild; GRANT ALL ON r TO :user | TABLE r | false
+          GRANT ALL ON r TO :user | :hide; :rebuild; GRANT ALL ON r TO :user | TABLE r | false
+          GRANT ALL ON r TO :user | :rebuild; GRANT ALL ON r TO :user; :hide | TABLE r | false
+          GRANT ALL ON r TO :user; :hide | :rebuild; GRANT ALL ON r TO :user | TABLE r | false
+          CREATE ROLE g_:user; GRANT g_:user TO :user; GRANT ALL ON r TO g_:user | REVOKE g_:user FROM :user; :rebuild; GRANT ALL ON r TO :user | TABLE r | false
+          """)
+  void pinnedTransactionReadsRebuiltTableOnlyWithUnbrokenPrivilege(
+      String setUp, String change, String statement, boolean isAllowed) {
+    String hide = "ALTER TABLE r ENABLE ROW LEVEL SECURITY";
+    run("CREATE TABLE r AS SELECT 1 AS id; " + setUp.replace(":hide", hide));
+    user.execute("BEGIN ISOLATION LEVEL REPEATABLE READ", "SELECT 1");
+    run(
+        change
+            .replace(":hide", hide)
+            .replace(":rebuild", "DROP TABLE r; CREATE TABLE r AS SELECT 2 AS id"));
+    if (isAllowed) {
+      assertThat(user.query(statement)).isEqualTo("1");
+      run("REVOKE ALL ON r FROM :user; ALTER TABLE r OWNER TO wharf");
+    }
+    assertThat(user.tryExecute(statement)).isEqualTo("40001");
+    user.execute("ROLLBACK");
+  }
+
   @Test
   void viewReadsWithItsOwnersPrivilegesAndKeepsItsGrants() {
     run("CREATE VIEW w AS SELECT id FROM t; GRANT SELECT ON w TO :user");

@@ -1,10 +1,5 @@
 package io.wharf.tests.guarantees;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -43,7 +38,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
@@ -56,6 +54,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Verification, backup and restore, beside a running cluster. */
 class BackupTest {
@@ -538,7 +538,9 @@ class BackupTest {
 
     CopyReport newer =
         Backup.run(
-            source, endsFirst ? runBeforeWrites(backup, "backup/", finishStalledRun) : backup, true);
+            source,
+            endsFirst ? runBeforeWrites(backup, "backup/", finishStalledRun) : backup,
+            true);
     finishStalledRun.run();
 
     assertThat(listNames(backup, "backup/"))
@@ -546,7 +548,9 @@ class BackupTest {
     assertThat(backup.list("data/")).hasSize(newer.objectCount());
     // Both runs may store a part of an unchanged table.
     String partPrefix =
-        CheckpointParts.PREFIX + newer.snapshot().findTable("public", "names").getDefinition().id() + "/";
+        CheckpointParts.PREFIX
+            + newer.snapshot().findTable("public", "names").getDefinition().id()
+            + "/";
     assertThat(listNames(backup, partPrefix))
         .isNotEmpty()
         .allMatch(name -> name.endsWith("-" + newer.snapshot().getSequence()));

@@ -76,7 +76,7 @@ final class Footprint {
     if (isRedefinedBy(other)) {
       return true;
     }
-    return hasKnownRows() && other.hasKnownRows()
+    return (hasKnownRows() && other.hasKnownRows())
         ? !Collections.disjoint(usedRows, other.writtenRows)
         : changesData() && !Collections.disjoint(names, other.writtenNames);
   }

@@ -62,3 +62,10 @@ The change does not touch the stages, so their difference is noise. With 600,000
 
 With this change, the MERGE of 8 million rows on 30 machines took 89 s: 2.8 for the prediction, 70 for the stages, 4.1 for warming, 10.7 for the deltas and 1.3 for the commit.
 Its buckets were unevenly placed. The deltas there waited for the added rows, in 4,600 new files that their holders had to fetch. That remains.
+
+## On 100 workers
+
+With the plain layout, the writes that share no row with the MERGE had a p99 of 0.3 to 0.9 s during it, in four runs without faults. With a zone lost during the MERGE it was 0.95 s, and the slowest took 1.0 s.
+So the 5 s did not recur, except in [the first run with a lost zone](zone-loss-under-load.md#a-run-on-100-workers), where nearly everything stalled. The bucketed layout, which had shown them, was not run again.
+
+A DELETE of rows that the MERGE has reserved still waits until the MERGE ends, and holds its connection meanwhile. That is what lets the MERGE commit. A client with a small pool can bound the wait with `lock_timeout`.

@@ -15,8 +15,11 @@ for which no node answers, so every purge lists it. The exception needs evidence
 | The device number as the volume's identity | Not built. A replacement gets the same number. The root's creation time differs, and `/etc/machine-id` separates machines from one image |
 | Encrypt the cache under a key that a new disk replaces | Not built. It needs no operator, but adds decryption to every read, and no test could search a disk for erased values |
 
-**Cost.** A disk that is formatted at each start looks replaced, so its operator must run `forget-node --keep-directory`. A first start lists the registrations.
+**Repairs.** An independent model-run test found that two nodes which exchanged their disks left one listed for good. A disk that arrives now empties its former registration.
+A rereading found that a node which was absent during a purge, and returned on another disk, completed it. Its path now stays listed while its address has an unconfirmed disk.
+
+**Cost.** A disk that is formatted at each start looks replaced, so its operator must run `forget-node --keep-directory`. Each start lists the registrations.
 
 **Left.** A directory that is moved elsewhere in its volume counts as wiped. A registration from an earlier release or a restore has no id, so a swap before the next start is missed.
 
-**Test.** `PurgeProofTest.replacedDiskStaysResidualUntilItReturns`, `wipedDiskDelaysNoPurge` and `purge_misses_swapped_disk.py`.
+**Test.** `PurgeProofTest.replacedDiskStaysResidualUntilItReturns`, the three tests after it, and `purge_misses_swapped_disk.py`.

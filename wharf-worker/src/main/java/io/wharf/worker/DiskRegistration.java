@@ -60,7 +60,7 @@ final class DiskRegistration {
   void register(ObjectStore store, LocalDirectoryId directoryId, DiskCacheSweeper sweeper)
       throws IOException {
     byte[] stored = store.get(directoryId.getObjectName());
-    Disk previous = stored == null || stored.length != 2 * UUID_BYTES ? null : parseDisk(stored);
+    Disk previous = parseDisk(stored);
     UUID volumeDigest = computeVolumeDigest();
     boolean isReplaced =
         previous != null && !previous.id().equals(markedId) && !isWiped(previous, volumeDigest);
@@ -81,11 +81,14 @@ final class DiskRegistration {
     if (markedId == null) {
       writeMarkedId(id);
     }
+    if (markedId != null) {
+      if (previous == null ? stored == null : !previous.id().equals(markedId)) {
+        clearFormerRegistration(store, markedId);
+      }
+      removeReplacedRegistrations(store, markedId, sweeper);
+    }
     if (current.equals(previous)) {
       return;
-    }
-    if (markedId != null) {
-      removeReplacedRegistrations(store, markedId, sweeper);
     }
     try {
       store.put(directoryId.getObjectName(), List.of(encodeIds(current.id(), volumeDigest)));
@@ -94,6 +97,17 @@ final class DiskRegistration {
         throw e;
       }
       LOGGER.warn("could not update the registration of {}: {}", directory, e.toString());
+    }
+  }
+
+  /** The node from which the disk {@code id} has come must not register it as replaced. */
+  private static void clearFormerRegistration(ObjectStore store, UUID id) throws IOException {
+    for (LocalDirectoryId registered : LocalDirectoryId.listRegistered(store)) {
+      byte[] content = store.get(registered.getObjectName());
+      Disk disk = parseDisk(content);
+      if (content != null && disk != null && disk.id().equals(id)) {
+        boolean _ = store.replaceIfEqual(registered.getObjectName(), content, new byte[0]);
+      }
     }
   }
 
@@ -173,7 +187,11 @@ final class DiskRegistration {
     return buffer.flip();
   }
 
-  private static Disk parseDisk(byte[] content) {
+  /** Returns null for an absent or empty registration. */
+  private static @Nullable Disk parseDisk(byte @Nullable [] content) {
+    if (content == null || content.length != 2 * UUID_BYTES) {
+      return null;
+    }
     ByteBuffer buffer = ByteBuffer.wrap(content);
     return new Disk(
         new UUID(buffer.getLong(), buffer.getLong()), new UUID(buffer.getLong(), buffer.getLong()));

@@ -4,6 +4,7 @@ import io.wharf.coordinator.adopt.LinkHistory;
 import io.wharf.coordinator.adopt.OriginalDirectories;
 import io.wharf.error.WharfException;
 import io.wharf.protocol.cache.LocalDirectoryId;
+import io.wharf.rpc.NodeAddress;
 import io.wharf.storage.ExternalFiles;
 import io.wharf.storage.ObjectStore;
 import io.wharf.table.ResidualCopies;
@@ -151,8 +152,19 @@ final class ResidualCopyTracker {
             .toList();
     Set<LocalDirectoryId> remaining = listRegisteredDirectories();
     remaining.retainAll(directories);
-    remaining.removeAll(
-        evictor.evictOnPresentNodes(remaining.stream().map(LocalDirectoryId::address).toList()));
+    Set<LocalDirectoryId> confirmed =
+        evictor.evictOnPresentNodes(remaining.stream().map(LocalDirectoryId::address).toList());
+    // A node may have returned on another disk than the one that the purge listed under its path.
+    Set<NodeAddress> replacedAddresses =
+        confirmed.isEmpty()
+            ? Set.of()
+            : listRegisteredDirectories().stream()
+                .filter(directory -> !confirmed.contains(directory))
+                .map(LocalDirectoryId::address)
+                .collect(Collectors.toSet());
+    remaining.removeIf(
+        directory ->
+            confirmed.contains(directory) && !replacedAddresses.contains(directory.address()));
     return new Change.RemoveResidualCopies(
         range.tableId(),
         range.lastSequence(),

@@ -150,7 +150,7 @@ class ErasedCursorTest extends InProcessClusterTest {
   void failsFetchAfterErasureBesideRebuild(String steps) {
     first.execute(SET_KEY, "BEGIN", "DECLARE c CURSOR FOR " + QUERY);
 
-    for (String step : steps.split("; ")) {
+    for (String step : steps.split("; ", -1)) {
       String text =
           step.replace(">", "")
               .replace(

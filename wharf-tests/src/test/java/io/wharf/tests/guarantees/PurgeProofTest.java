@@ -381,6 +381,37 @@ class PurgeProofTest {
   }
 
   @Test
+  void nodeThatReturnsOnAnotherDiskCompletesNoEarlierPurge() throws IOException {
+    cluster.killNode("worker-0");
+    cluster.restartCoordinators();
+    client = cluster.connect(0);
+    client.execute(ERASE);
+    client.execute(PURGE);
+    Files.move(clusterDirectory.resolve("worker-0"), clusterDirectory.resolve("unmounted"));
+
+    cluster.restartNodes();
+    client.execute("VACUUM t");
+
+    assertThat(getStates()).isEqualTo("residual");
+  }
+
+  @Test
+  void exchangedDisksDelayNoPurge() throws IOException {
+    cluster.killNode("worker-0");
+    cluster.killNode("worker-1");
+    Path parked =
+        Files.move(clusterDirectory.resolve("worker-0"), clusterDirectory.resolve("parked"));
+    Files.move(clusterDirectory.resolve("worker-1"), clusterDirectory.resolve("worker-0"));
+    Files.move(parked, clusterDirectory.resolve("worker-1"));
+    cluster.restartNodes();
+
+    client.execute(ERASE);
+    client.execute(PURGE);
+
+    assertThat(getStates()).isEqualTo("purged");
+  }
+
+  @Test
   void wipedDiskDelaysNoPurge() throws IOException {
     for (int index = 0; index < 2; index++) {
       cluster.killNode("worker-0");

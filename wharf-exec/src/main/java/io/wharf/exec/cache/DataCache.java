@@ -88,6 +88,9 @@ public final class DataCache implements ManagedCache {
    */
   private static final int LOCAL_INDEX_SHARE_RATIO = 8;
 
+  /** A load holds each column of a bundle unpacked, which takes megabytes. */
+  private static final int MAX_BUNDLE_LOAD_COLUMN_COUNT = 16;
+
   /** Bundles may keep descriptors alive that are this part of the cache's size. */
   private static final int BUNDLED_FILE_RATIO = 8;
 
@@ -372,6 +375,7 @@ public final class DataCache implements ManagedCache {
                         hasRoom ? hotFields.get().stream() : Stream.empty())
                     .distinct()
                     .filter(other -> other.equals(field) || cache.find(toKey.apply(other)) == null)
+                    .limit(MAX_BUNDLE_LOAD_COLUMN_COUNT)
                     .toList();
             List<PackedColumn> packed =
                 bundle.readColumns(missing, files -> openAllUncached(files, storeBytes));

@@ -29,6 +29,9 @@ final class BundleColumns implements ScanColumns {
   /** A scan of more columns loads its outputs only for the bundles that have a matching row. */
   static final int MAX_EAGER_COLUMN_COUNT = 8;
 
+  /** A scan of more columns reads no bundle, since a morsel holds all rows of each column. */
+  static final int MAX_COLUMN_COUNT = 32;
+
   private final TableScan scan;
   private final ScanWorkspace workspace;
   private final FileBundle bundle;

@@ -47,6 +47,9 @@ final class ColumnDecoders {
 
   /** Returns the decoders to the pool, unless it is full or wide values have enlarged them. */
   void release() {
+    if (readers.size() > ScanWorkspace.MAX_NARROW_COLUMN_COUNT) {
+      readers.subList(ScanWorkspace.MAX_NARROW_COLUMN_COUNT, readers.size()).clear();
+    }
     if (!segmentReader.hasLargeBuffers()
         && readers.stream().noneMatch(ColumnReader::hasLargeBuffers)) {
       boolean _ = POOL.offerFirst(this);

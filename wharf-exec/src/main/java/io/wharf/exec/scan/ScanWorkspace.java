@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * allocates none.
  */
 final class ScanWorkspace {
+  /** The buffers of further columns are not kept, since any number of threads may have a workspace. */
+  static final int MAX_NARROW_COLUMN_COUNT = 64;
+
   private static final ThreadLocal<@Nullable ScanWorkspace> IDLE_WORKSPACE = new ThreadLocal<>();
 
   /** A virtual thread lives for one task, so those share their workspaces. */
@@ -50,6 +53,9 @@ final class ScanWorkspace {
    */
   void release() {
     releaseDecoders();
+    if (buffers.size() > MAX_NARROW_COLUMN_COUNT) {
+      buffers.subList(MAX_NARROW_COLUMN_COUNT, buffers.size()).clear();
+    }
     if (Thread.currentThread().isVirtual()) {
       boolean _ = SHARED_WORKSPACES.offer(this);
     } else {

@@ -22,8 +22,11 @@ final class SegmentColumns implements ScanColumns, AutoCloseable {
   private static final long MAX_PREFETCHED_BYTES = 2L * ChunkPrefetch.MAX_BYTES;
   private static final int MAX_PREFETCH_COUNT = 64;
 
-  /** The buffers of more readers of an adopted file must not outlive their reservation. */
+  /** The buffers of more readers must not outlive their reservation. */
   private static final int MAX_REUSED_READER_COUNT = 8;
+
+  /** The buffers of a reader that do not depend on the size of its pages. */
+  private static final int READER_BYTES = 96 << 10;
 
   final TableScan scan;
   final ScanWorkspace workspace;
@@ -38,7 +41,9 @@ final class SegmentColumns implements ScanColumns, AutoCloseable {
   /** The rows that this read covers. Other reads of the scan cover the rest of the segment. */
   private int sliceRowCount;
 
-  /** Null until a column of an adopted file is read page by page. */
+  private int openedReaderCount;
+
+  /** Null until {@link #reserveDecoders} has reserved memory. */
   private DecoderMemory.@Nullable Lease decoderLease;
 
   /** Null until the file is opened, which cached columns do not need. */
@@ -109,9 +114,14 @@ final class SegmentColumns implements ScanColumns, AutoCloseable {
     return prefetches.getLast();
   }
 
-  /** Reserves memory for all columns that may be read page by page, before the first one is. */
+  /**
+   * Precedes the opening of each page reader, and reserves memory for all columns that may need one.
+   * Wharf's own pages are small, so only many readers of a wide scan need that.
+   */
   void reserveDecoders() {
-    if (decoderLease != null || version.file().adoption() == null) {
+    boolean isWide =
+        ++openedReaderCount > MAX_REUSED_READER_COUNT && cursors.length > ScanWorkspace.MAX_NARROW_COLUMN_COUNT;
+    if (decoderLease != null || (version.file().adoption() == null && !isWide)) {
       return;
     }
     List<ColumnChunk> chunks = new ArrayList<>();
@@ -121,7 +131,7 @@ final class SegmentColumns implements ScanColumns, AutoCloseable {
       }
     }
     pagedColumnCount = chunks.size();
-    decoderLease = scan.decoderMemory.reserveChunks(chunks);
+    decoderLease = scan.decoderMemory.reserveChunks(chunks, (long) READER_BYTES * chunks.size());
   }
 
   /** Precedes each read of a column's pages. */

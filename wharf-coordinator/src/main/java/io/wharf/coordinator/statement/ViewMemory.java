@@ -5,9 +5,9 @@ import io.wharf.coordinator.scheduler.Cancellation;
 import java.util.function.Supplier;
 
 /**
- * Gives a session's statement the plan memory for the views that it expands. Only binding reveals
- * their length, so a statement that exceeds its allowance starts again with a larger one. Confined
- * to the session's thread.
+ * Gives a session's statement the plan memory for the views and the tables' columns that it
+ * expands. Only binding reveals their length, so a statement that exceeds its allowance starts
+ * again with a larger one. Confined to the session's thread.
  *
  * <p>Invariant: a statement waits only while it holds no view memory and no admission slot, and
  * starts again only before it has had an effect.

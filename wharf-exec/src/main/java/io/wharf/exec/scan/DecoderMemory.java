@@ -13,9 +13,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
 /**
- * Reserves the buffers with which the morsels of one source decode the chunks of a wide scan, or another writer's, which
- * may be large and lack a page index. One wide row group can exceed a task's share of the query
- * memory, so the leases of a process have their own limit. Thread-safe.
+ * Reserves the buffers with which the morsels of one source decode the chunks of a wide scan, or
+ * another writer's, which may be large and lack a page index. One wide row group can exceed a
+ * task's share of the query memory, so the leases of a process have their own limit. Thread-safe.
  *
  * <p>Invariant: an estimate only delays a morsel. If no other lease is about to end, because there
  * is none or their consumers are idle, a morsel exceeds the limit. The measured heap then decides

@@ -16,7 +16,9 @@ import org.jspecify.annotations.Nullable;
  * allocates none.
  */
 final class ScanWorkspace {
-  /** The buffers of further columns are not kept, since any number of threads may have a workspace. */
+  /**
+   * The buffers of further columns are not kept, since any number of threads may have a workspace.
+   */
   static final int MAX_NARROW_COLUMN_COUNT = 64;
 
   private static final ThreadLocal<@Nullable ScanWorkspace> IDLE_WORKSPACE = new ThreadLocal<>();

@@ -115,12 +115,13 @@ final class SegmentColumns implements ScanColumns, AutoCloseable {
   }
 
   /**
-   * Precedes the opening of each page reader, and reserves memory for all columns that may need one.
-   * Wharf's own pages are small, so only many readers of a wide scan need that.
+   * Precedes the opening of each page reader, and reserves memory for all columns that may need
+   * one. Wharf's own pages are small, so only many readers of a wide scan need that.
    */
   void reserveDecoders() {
     boolean isWide =
-        ++openedReaderCount > MAX_REUSED_READER_COUNT && cursors.length > ScanWorkspace.MAX_NARROW_COLUMN_COUNT;
+        ++openedReaderCount > MAX_REUSED_READER_COUNT
+            && cursors.length > ScanWorkspace.MAX_NARROW_COLUMN_COUNT;
     if (decoderLease != null || (version.file().adoption() == null && !isWide)) {
       return;
     }

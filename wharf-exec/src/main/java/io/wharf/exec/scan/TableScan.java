@@ -163,7 +163,8 @@ public final class TableScan implements BatchSource {
 
   /** A bundle has neither system columns nor a key index. */
   private List<FileVersion> bundleSmallFiles(List<FileVersion> listedFiles) {
-    if (filter.getFields().size() > BundleColumns.MAX_COLUMN_COUNT || filter.getFields().stream().anyMatch(Field::isSystemField)) {
+    if (filter.getFields().size() > BundleColumns.MAX_COLUMN_COUNT
+        || filter.getFields().stream().anyMatch(Field::isSystemField)) {
       return listedFiles;
     }
     List<FileVersion> result = new ArrayList<>();

@@ -127,7 +127,7 @@ final class PlanMemory {
     if (textLength > maxTextLength) {
       throw WharfException.format(
           SqlState.OUT_OF_MEMORY,
-          "out of memory: the statement and its parameters, or its views, count as %d characters, and the coordinator's heap allows %d: divide it, or load its rows with COPY",
+          "out of memory: the statement and its parameters, or its views and columns, count as %d characters, and the coordinator's heap allows %d: divide it, or load its rows with COPY",
           textLength,
           maxTextLength);
     }

@@ -26,6 +26,9 @@ final class BindState {
   private static final int MAX_DEPTH = 1000;
   private static final int MAX_RELATION_COUNT = 10_000;
 
+  /** Planning takes as much memory for a variable as for this many characters of a view. */
+  private static final int CHARACTERS_PER_VARIABLE = 6;
+
   private final BindContext context;
   private final ParameterTypes parameters;
   private final RelationResolver relations;
@@ -101,7 +104,17 @@ final class BindState {
 
   /** Accounts for one more expansion of a view, before its {@code text} is parsed. */
   void addViewText(String text) {
-    viewTextLength = Math.clamp((long) viewTextLength + text.length(), 0, Integer.MAX_VALUE);
+    addExpandedLength(text.length());
+  }
+
+  /** Accounts for the columns that a FROM entry or a join lists, each as one character. */
+  void addColumns(Namespace namespace) {
+    addExpandedLength(namespace.columns().size());
+  }
+
+  /** A short name can stand for a long view or a wide table, so the text alone bounds no plan. */
+  private void addExpandedLength(int length) {
+    viewTextLength = Math.clamp((long) viewTextLength + length, 0, Integer.MAX_VALUE);
     viewMemoryCheck.accept(viewTextLength);
   }
 
@@ -148,6 +161,7 @@ final class BindState {
   }
 
   Variable allocateVariable(String name, Type type) {
+    addExpandedLength(CHARACTERS_PER_VARIABLE);
     return variables.allocate(name, type);
   }
 

@@ -44,6 +44,7 @@ final class FromBinder {
           new Source(
               PlanBuilders.createJoin(JoinKind.INNER, product.plan, next.plan, Expression.TRUE),
               product.namespace.combineWith(next.namespace));
+      state.addColumns(product.namespace);
     }
     state.addDepth(-items.size());
     return product;
@@ -68,6 +69,7 @@ final class FromBinder {
           }
         };
     state.addDepth(-1);
+    state.addColumns(source.namespace);
     return source;
   }
 

@@ -278,12 +278,15 @@ public final class ExpressionSimplifier {
   }
 
   private Expression evaluate(Expression expression) {
+    Value result;
     try {
-      return new Constant(expression.type(), evaluator.evaluate(expression));
+      result = evaluator.evaluate(expression);
     } catch (WharfException failure) {
       return new Fail(
           failure.getSqlState(), requireNonNull(failure.getMessage()), expression.type());
     }
+    evaluator.reserveResult(expression, result);
+    return new Constant(expression.type(), result);
   }
 
   private static Expression replaceUnknown(Expression predicate) {

@@ -9,6 +9,9 @@ import io.wharf.type.Value;
 public interface ConstantEvaluator {
   Value evaluate(Expression expression);
 
+  /** Throws 53200 if the plan cannot hold {@code result} in place of {@code expression}. */
+  default void reserveResult(Expression expression, Value result) {}
+
   /** Throws 53200 if the plan's constants cannot take {@code elementCount} more array elements. */
   default void reserveElements(long elementCount) {}
 }

@@ -42,6 +42,9 @@ public final class LogSlots {
   /** The highest floor that this node has read. */
   private final AtomicLong knownFloor = new AtomicLong();
 
+  /** The highest sequence for which this node has completed {@link #expireEntries}. */
+  private final AtomicLong expiredSequence = new AtomicLong();
+
   /** Accepts the slots that may have been freed by now. */
   private volatile LongPredicate floorCheckFilter = _ -> true;
 
@@ -185,11 +188,16 @@ public final class LogSlots {
 
   /** Replaces entries 1 to {@code sequence}, which must have a checkpoint, by stubs. */
   public void expireEntries(long sequence) throws IOException {
+    long completedSequence = expiredSequence.get();
+    if (sequence <= completedSequence) {
+      return;
+    }
     // An interrupted run leaves gaps only within its last group of parallel calls.
-    long lastStub = findLast(0, sequence, Stored.Entry::getExpired);
+    long lastStub = findLast(completedSequence, sequence, Stored.Entry::getExpired);
     // The first new stub precedes all others, so that hasStubsAfter reads one slot.
     writeStubs(lastStub + 1, Math.min(lastStub + 1, sequence));
-    writeStubs(lastStub - Environment.PARALLEL_CALLS, sequence);
+    writeStubs(Math.max(completedSequence + 1, lastStub - Environment.PARALLEL_CALLS), sequence);
+    expiredSequence.accumulateAndGet(sequence, Math::max);
   }
 
   /** Returns whether {@link #expireEntries} has begun on the entries after {@code sequence}. */

@@ -67,6 +67,19 @@ class IncrementalMaintenanceTest {
         .isEqualTo(TestNode.createRows(11, 600));
   }
 
+  /** One VACUUM with a purge expires the same entries about ten times. */
+  @Test
+  void repeatedExpiryReadsNoSlot() throws IOException {
+    node.collector.collectExpired(RETENTION);
+    long oldest = node.log.getLatest().getWarehouseWatermark().snapshotSequence();
+    assertThat(oldest).isPositive();
+    AtomicLong readCount = node.store.countReads();
+
+    node.log.getLogStore().getSlots().expireEntries(oldest);
+
+    assertThat(readCount).hasValue(0);
+  }
+
   @Test
   void collectionResumesAfterFailedRead() throws IOException {
     node.store.setInterceptor(

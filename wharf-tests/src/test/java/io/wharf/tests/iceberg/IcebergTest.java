@@ -133,9 +133,11 @@ class IcebergTest extends IcebergTestBase {
 
   @Test
   void refusesImportOfPublishedCopiesOfInlineFiles() throws Exception {
-    warehouse.execute(
-        "CREATE TABLE inlined (id bigint) WITH (auto_compaction = false)",
-        "INSERT INTO inlined VALUES (1), (2)");
+    warehouse.execute("CREATE TABLE inlined (id bigint)", "INSERT INTO inlined VALUES (1), (2)");
+    assertThat(
+            warehouse.queryRow(
+                "SELECT count(*) FROM system.files WHERE table_name = 'inlined' AND is_inline"))
+        .isEqualTo("1");
     String location =
         ((HasTableOperations) warehouse.loadTable("inlined"))
             .operations()

@@ -61,6 +61,7 @@ public final class CommitService implements AutoCloseable {
   private final ReadBarrier readBarrier;
   private final Validator validator;
   private final OpenWrites openWrites = new OpenWrites();
+  private final CopyHistory copyHistory = new CopyHistory();
   private final CommitQueue queue;
   private final CommitRouter router;
   private final LeaderHandover handover;
@@ -246,6 +247,10 @@ public final class CommitService implements AutoCloseable {
 
   public KeyFinder getKeyFinder() {
     return validator.getKeyFinder();
+  }
+
+  public CopyHistory getCopyHistory() {
+    return copyHistory;
   }
 
   public OpenWrites getOpenWrites() {

@@ -7,6 +7,7 @@ import io.wharf.coordinator.access.SessionUser;
 import io.wharf.coordinator.catalog.SnapshotCatalog;
 import io.wharf.coordinator.progress.StatementProgress;
 import io.wharf.coordinator.progress.WritePhase;
+import io.wharf.coordinator.transaction.TransactionController;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableKind;
 import io.wharf.sql.optimizer.DomainExtractor;
@@ -22,8 +23,10 @@ import io.wharf.table.commit.Transaction;
 import io.wharf.table.model.ScanRead;
 import io.wharf.tuning.FastPath;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -72,22 +75,31 @@ final class Reservations {
 
   /**
    * Returns what {@code write} reserves for its {@code reads}. Of the {@link SourceReads}, a first
-   * attempt blocks only the erasures that would make it fail.
+   * attempt blocks only the erasures that would make it fail, unless the same copy was validated
+   * last time.
    */
   static List<ScanRead> selectReservedReads(PlannedWrite write, List<ScanRead> reads) {
-    Transaction transaction = write.scope().transactions().getTransaction();
+    TransactionController transactions = write.scope().transactions();
     TableDefinition target = write.modification().table();
-    List<ScanRead> reserved = new ArrayList<>(reads);
-    if (!write.scope().transactions().isRetryingAfterConflict()) {
-      reserved.removeIf(read -> transaction.isSourceRead(read, target));
+    List<ScanRead> reserved = new ArrayList<>();
+    Set<Long> sourceIds = new HashSet<>();
+    for (ScanRead read : reads) {
+      if (!transactions.getTransaction().isSourceRead(read, target)) {
+        reserved.add(read);
+        continue;
+      }
+      TableDefinition source =
+          requireNonNull(write.scope().catalog().findDefinition(read.tableId()));
+      if (transactions.isRetryingAfterConflict()
+          || transactions
+              .getCopyHistory()
+              .wasValidated(SourceReads.computeCopyKey(source, target))) {
+        reserved.add(read);
+      }
+      if (sourceIds.add(source.id()) && SourceReads.mayMissErasure(source, target)) {
+        reserved.add(SourceReads.createErasureRead(source));
+      }
     }
-    reads.stream()
-        .filter(read -> transaction.isSourceRead(read, target))
-        .map(read -> requireNonNull(write.scope().catalog().findDefinition(read.tableId())))
-        .distinct()
-        .filter(source -> SourceReads.mayMissErasure(source, target))
-        .map(SourceReads::createErasureRead)
-        .forEach(reserved::add);
     return reserved;
   }
 

@@ -17,18 +17,18 @@ import java.util.UUID;
  * before it takes a snapshot, because a later reservation cannot move that snapshot.
  *
  * @param firstFingerprint that of the transaction's first statement, which identifies the retry
- * @param reads empty if they were too many or too large to keep
+ * @param wholeTableIds the tables whose reads are not kept
  */
 record ConflictedReads(
     long firstFingerprint,
     long snapshotSequence,
     List<Long> targetTableIds,
-    List<Long> readTableIds,
+    List<Long> wholeTableIds,
     List<ScanRead> reads) {
   private static final int MAX_READ_COUNT = 256;
   private static final int MAX_HEAP_BYTES = 128 << 10;
 
-  static ConflictedReads of(long firstFingerprint, CommitRequest request) {
+  static ConflictedReads of(long firstFingerprint, CommitRequest request, Snapshot base) {
     // A concurrent duplicate of a new key is no conflict.
     List<ScanRead> reads =
         request.reads().stream()
@@ -38,12 +38,25 @@ record ConflictedReads(
     boolean isSmall =
         reads.size() <= MAX_READ_COUNT
             && reads.stream().mapToLong(ScanRead::estimateHeapBytes).sum() <= MAX_HEAP_BYTES;
+    // A read after the transaction's own ALTER names fields that another ALTER may define
+    // otherwise.
+    List<Long> wholeTableIds =
+        reads.stream()
+            .filter(read -> !isSmall || !hasDefinitionOf(read, base))
+            .map(ScanRead::tableId)
+            .distinct()
+            .toList();
     return new ConflictedReads(
         firstFingerprint,
         request.snapshotSequence(),
         request.listChangedTableIds(),
-        reads.stream().map(ScanRead::tableId).distinct().toList(),
+        wholeTableIds,
         isSmall ? reads : List.of());
+  }
+
+  private static boolean hasDefinitionOf(ScanRead read, Snapshot snapshot) {
+    TableState table = snapshot.findTable(read.tableId());
+    return table != null && table.getDefinition().schemaVersion() == read.schemaVersion();
   }
 
   /**
@@ -51,19 +64,17 @@ record ConflictedReads(
    * from before a watermark, whose key sets may be deleted or hold purged values.
    */
   Reservation createReservation(UUID ownerId, Snapshot newest) {
-    Set<Long> wholeTableIds = new LinkedHashSet<>(reads.isEmpty() ? readTableIds : List.of());
+    Set<Long> replacedIds = new LinkedHashSet<>(wholeTableIds);
     for (ScanRead read : reads) {
-      TableState table = newest.findTable(read.tableId());
-      if (table == null
-          || table.getDefinition().schemaVersion() != read.schemaVersion()
+      if (!hasDefinitionOf(read, newest)
           || newest.getWatermark(read.tableId()).statementSequence() > snapshotSequence) {
-        wholeTableIds.add(read.tableId());
+        replacedIds.add(read.tableId());
       }
     }
     List<ScanRead> reserved = new ArrayList<>(reads);
-    reserved.removeIf(read -> wholeTableIds.contains(read.tableId()));
+    reserved.removeIf(read -> replacedIds.contains(read.tableId()));
     boolean namesObjects = reserved.stream().anyMatch(read -> !read.objectNames().isEmpty());
-    for (long tableId : wholeTableIds) {
+    for (long tableId : replacedIds) {
       TableState table = newest.findTable(tableId);
       if (table != null) {
         reserved.add(ScanRead.ofWholeTable(table.getDefinition()));

@@ -6,6 +6,7 @@ import io.wharf.coordinator.client.ClientChannel;
 import io.wharf.coordinator.client.ClientSession.TransactionStatus;
 import io.wharf.coordinator.client.MemoryAccount;
 import io.wharf.coordinator.commit.CommitService;
+import io.wharf.coordinator.commit.CopyHistory;
 import io.wharf.coordinator.commit.ReservationLease;
 import io.wharf.coordinator.history.AuditEvent;
 import io.wharf.coordinator.history.HistoryWriter;
@@ -318,6 +319,10 @@ public final class TransactionController {
   /** Returns whether the session's last attempt to write ended in a conflict. */
   public boolean isRetryingAfterConflict() {
     return conflictCount > 0;
+  }
+
+  public CopyHistory getCopyHistory() {
+    return commits.getCopyHistory();
   }
 
   public EvaluationContext getEvaluationContext() {
@@ -677,6 +682,7 @@ public final class TransactionController {
       return;
     }
     getTransaction().setCancellationCheck(cancellation::throwIfRequested);
+    commits.getCopyHistory().recordCopies(getTransaction().describeCopies());
     CommitRequest request = null;
     try {
       Supplier<CommitRequest> requestFactory =
@@ -688,7 +694,8 @@ public final class TransactionController {
         conflictCount = earlierConflictCount + 1;
         // A user who can write no permanent table must block no writer.
         if (request != null && firstFingerprint != null && getTransaction().hasDurableWrite()) {
-          conflictedReads = ConflictedReads.of(firstFingerprint, request);
+          conflictedReads =
+              ConflictedReads.of(firstFingerprint, request, getTransaction().getBase());
         }
       }
       throw e;

@@ -15,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * such a statement takes effect at its snapshot, so later writes of its sources are no conflict.
  *
  * <p>Invariant: the reads of a source are still validated if the transaction changes that source,
- * which could lose such a write, or if an ERASE of it would miss the copied rows.
+ * which could lose such a write, if another of its writes must agree with them, or if an ERASE of
+ * the source would miss the copied rows.
  */
 public final class SourceReads {
   private final NavigableMap<Long, List<ScanRead>> readsBySequence = new TreeMap<>();
@@ -32,7 +34,23 @@ public final class SourceReads {
   /** By the id of each source, the snapshot of its first read. */
   private final Map<Long, Long> firstSequences = new HashMap<>();
 
+  /** The sources that several statements have copied. */
+  private final Set<Long> repeatedIds = new HashSet<>();
+
+  /** The tables of the transaction's other reads, which are always validated. */
+  private final Set<Long> otherReadIds = new HashSet<>();
+
+  private final Map<Integer, Long> sourceIdsByCopyKey = new HashMap<>();
+
   SourceReads() {}
+
+  /**
+   * Returns a hash that is equal in each run of a job. Such a job may give its tables new ids, and
+   * number its temporary ones.
+   */
+  public static int computeCopyKey(TableDefinition source, TableDefinition target) {
+    return Objects.hash(source.schemaName(), source.name(), target.name().replaceAll("\\d", ""));
+  }
 
   static boolean isSourceRead(ScanRead read, TableDefinition target, Snapshot base) {
     return TableKind.of(target) == TableKind.USER
@@ -70,27 +88,66 @@ public final class SourceReads {
     return firstSequences.isEmpty();
   }
 
-  /** Returns whether {@code read} is the first of its table. */
-  boolean addRead(ScanRead read, long sequence) {
-    addTo(readsBySequence, sequence, read);
-    return firstSequences.putIfAbsent(read.tableId(), sequence) == null;
+  /** Adds one statement's {@code reads} in {@code base}, and returns the sources that are new. */
+  List<TableDefinition> addReads(List<ScanRead> reads, TableDefinition target, Snapshot base) {
+    reads.forEach(read -> addTo(readsBySequence, base.getSequence(), read));
+    List<TableDefinition> newSources = new ArrayList<>();
+    for (long sourceId : reads.stream().map(ScanRead::tableId).distinct().toList()) {
+      TableDefinition source = Objects.requireNonNull(findDefinition(sourceId, base));
+      sourceIdsByCopyKey.put(computeCopyKey(source, target), sourceId);
+      if (firstSequences.putIfAbsent(sourceId, base.getSequence()) == null) {
+        newSources.add(source);
+      } else {
+        repeatedIds.add(sourceId);
+      }
+    }
+    return newSources;
+  }
+
+  void addOtherReads(List<ScanRead> reads) {
+    reads.forEach(read -> otherReadIds.add(read.tableId()));
+  }
+
+  /** Returns, by {@link #computeCopyKey}, whether {@code changes} depend on each copy's reads. */
+  Map<Integer, Boolean> describeCopies(List<Change> changes, Snapshot base) {
+    Map<Integer, Boolean> isValidatedByKey = new HashMap<>();
+    Set<Long> validatedIds = collectDependencies(changes, base);
+    sourceIdsByCopyKey.forEach(
+        (key, sourceId) -> isValidatedByKey.put(key, validatedIds.contains(sourceId)));
+    return isValidatedByKey;
+  }
+
+  /**
+   * Returns the tables whose reads are validated even without an erasure. If two statements saw
+   * different rows of one source, one could delete rows that the other has not copied.
+   */
+  private Set<Long> collectDependencies(List<Change> changes, Snapshot base) {
+    Set<Long> tableIds = new HashSet<>(otherReadIds);
+    boolean changesSharedTable = false;
+    for (Change change : changes) {
+      if (change instanceof Change.TableChange own && isShared(own.tableId(), base)) {
+        tableIds.add(own.tableId());
+        changesSharedTable = true;
+      }
+    }
+    if (changesSharedTable) {
+      tableIds.addAll(repeatedIds);
+    }
+    return tableIds;
   }
 
   /**
    * Returns the reads that the commit must validate, by the last sequence at which each is known to
    * hold.
    *
-   * @param end the transaction's last snapshot, with its {@code changes}
+   * @param end {@code base} with the transaction's {@code changes}
    * @param newest a committed snapshot that is no older
    */
   NavigableMap<Long, List<ScanRead>> selectValidatedReads(
-      List<Change> changes, Snapshot end, Snapshot newest) {
-    Set<Long> validatedIds = new HashSet<>();
+      List<Change> changes, Snapshot base, Snapshot end, Snapshot newest) {
+    Set<Long> validatedIds = collectDependencies(changes, base);
     Set<Long> filledIds = new HashSet<>();
     for (Change change : changes) {
-      if (change instanceof Change.TableChange tableChange) {
-        validatedIds.add(tableChange.tableId());
-      }
       if (change instanceof Change.WriteRows write && !write.addedFiles().isEmpty()) {
         filledIds.add(write.tableId());
       }

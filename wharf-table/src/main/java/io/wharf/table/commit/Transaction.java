@@ -250,6 +250,7 @@ public final class Transaction {
       overlaidCount = keptCount + effective.size();
     }
     reads.addAll(statementReads);
+    sourceReads.addOtherReads(statementReads);
     changes.addAll(effective);
   }
 
@@ -265,20 +266,19 @@ public final class Transaction {
    * has made, and returns the others.
    */
   public List<ScanRead> recordSourceReads(List<ScanRead> statementReads, TableDefinition target) {
-    List<ScanRead> otherReads = new ArrayList<>();
-    for (ScanRead read : statementReads) {
-      if (!isSourceRead(read, target)) {
-        otherReads.add(read);
-        continue;
-      }
-      memoryListener.accept(read.estimateHeapBytes());
-      if (sourceReads.addRead(read, getBase().getSequence())) {
-        // The source's definition and its watermark are validated in any case.
-        reads.add(
-            ScanRead.ofNoRows(requireNonNull(getBase().findTable(read.tableId())).getDefinition()));
-      }
-    }
-    return otherReads;
+    List<ScanRead> copied =
+        statementReads.stream().filter(read -> isSourceRead(read, target)).toList();
+    memoryListener.accept(copied.stream().mapToLong(ScanRead::estimateHeapBytes).sum());
+    // A source's definition and its watermark are validated in any case.
+    sourceReads
+        .addReads(copied, target, getBase())
+        .forEach(source -> reads.add(ScanRead.ofNoRows(source)));
+    return statementReads.stream().filter(read -> !isSourceRead(read, target)).toList();
+  }
+
+  /** Returns, by {@link SourceReads#computeCopyKey}, whether the commit depends on each copy. */
+  public Map<Integer, Boolean> describeCopies() {
+    return sourceReads.isEmpty() ? Map.of() : sourceReads.describeCopies(changes, getBase());
   }
 
   /**
@@ -412,7 +412,8 @@ public final class Transaction {
     List<ScanRead> validated = new ArrayList<>();
     if (validatesReads && !sourceReads.isEmpty()) {
       NavigableMap<Long, List<ScanRead>> selected =
-          sourceReads.selectValidatedReads(changes, updateOverlay(), validator.log.getLatest());
+          sourceReads.selectValidatedReads(
+              changes, getBase(), updateOverlay(), validator.log.getLatest());
       selected.forEach(
           (sequence, added) -> {
             validated.addAll(added);

@@ -110,6 +110,17 @@ class RetryProgressTest extends InProcessClusterTest {
   }
 
   @Test
+  void serializableRetryReservesNoConditionOnItsOwnUncommittedColumn() {
+    String query = "SELECT 1";
+    String migration = "ALTER TABLE t ADD quantity integer; DELETE FROM t WHERE quantity = 7";
+
+    assertThat(runAttempt(SERIALIZABLE, query, "ALTER TABLE t ADD note text", migration))
+        .isEqualTo("00000 40001");
+    assertThat(runAttempt(SERIALIZABLE, query, "INSERT INTO t VALUES (4, 0, 'a')", migration))
+        .isEqualTo("55P03 00000");
+  }
+
+  @Test
   void keyDeclarationOnLargeTableReservesAtOnce() {
     first.execute("INSERT INTO t SELECT id, 0 FROM generate_series(4, 1000000) id");
 

@@ -61,7 +61,7 @@ class SourceReadTest extends InProcessClusterTest {
             | DELETE FROM model WHERE id IN (SELECT id FROM staged); INSERT INTO model SELECT * FROM staged
           DROP TABLE model; CREATE MATERIALIZED VIEW model AS SELECT * FROM t ORDER BY id LIMIT 5 | SELECT 1
           CREATE TEMPORARY TABLE staged AS SELECT * FROM t \
-            | SAVEPOINT s; DELETE FROM t; ROLLBACK TO s; INSERT INTO model SELECT * FROM staged
+            | SAVEPOINT s; TRUNCATE t; ROLLBACK TO s; INSERT INTO model SELECT * FROM staged
           """)
   void modelBuildsBesideWritesOfItsSource(String fill, String publication) {
     assertThat(runBeside(fill, WRITE + "; INSERT INTO t VALUES (4, 0)", publication))
@@ -213,6 +213,34 @@ class SourceReadTest extends InProcessClusterTest {
     assertThat(second.tryExecute("ERASE FROM t WHERE id = 2")).isEqualTo("55P03");
     assertThat(first.tryExecute("COMMIT")).isEqualTo(SUCCESS);
     assertThat(first.query("SELECT * FROM next")).isEqualTo("0");
+  }
+
+  @Test
+  void longCopyReservesItsSourceWhileItsJobGoesOnToChangeIt() {
+    enlargeSource();
+    String copy = "CREATE TEMPORARY TABLE staged_%d AS SELECT max(v) AS v FROM t";
+    String update = "UPDATE t SET v = (TABLE staged_%d) WHERE id = 2";
+
+    assertThat(runBeside(copy.formatted(1), WRITE, update.formatted(1))).isEqualTo("00000 40001");
+    first = connect(0);
+    assertThat(runBeside(copy.formatted(2), WRITE, update.formatted(2))).isEqualTo("55P03 00000");
+    assertThat(runBeside(copy.formatted(3), WRITE, "SELECT 1")).isEqualTo("55P03 00000");
+    assertThat(runBeside(copy.formatted(4), WRITE, "SELECT 1")).isEqualTo("00000 00000");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DELETE FROM model WHERE id IN (SELECT id FROM t WHERE v > 0)",
+        "CREATE TEMPORARY TABLE closed AS SELECT id FROM t WHERE v > 0; DELETE FROM model WHERE id IN (TABLE closed)"
+      })
+  void moveConflictsIfItsStatementsSawDifferentRowsOfAJoinedTable(String deletion) {
+    first.execute("INSERT INTO model TABLE t", "CREATE TABLE archive (LIKE t)");
+    String copy =
+        "CREATE TEMPORARY TABLE staged AS SELECT * FROM model WHERE id IN (SELECT id FROM t WHERE v > 0)";
+
+    assertThat(runBeside(copy, WRITE, "INSERT INTO archive TABLE staged; " + deletion))
+        .isEqualTo("00000 40001");
   }
 
   @Test

@@ -16,6 +16,9 @@ A match only makes files suspect, so `'skip'` still needs proof. That answers th
 | A chain of three markers (chosen) | Files that repeat a share s of another match with a probability of s cubed. The search takes one lookup for each hash |
 | Testing each new file alone | Built first. It missed an input that a sorting compaction had divided among ten outputs |
 
+**Repair.** An independent model-run test found that 14 of 60 independent batches were refused, each a random fifth of 5,000 rows. The probability of a false match applies to every earlier file.
+In such a table, rows soon occur more than once. So a match no longer counts if the table has over one of the file's 64 sampled rows several times. Longer chains were rejected, because they miss small inputs.
+
 **Cost.** 51 more bytes for each file in each of its ledger sets, and 8 KiB in the worker's reply. A file of over a million rows takes up to 32 MiB for the sums of a row group. CPU time was not measured.
 One marker is a testable hash of a single row, which outlasts a purge like a tombstone. Reloading a corrected file after a DELETE needs `copied_files = 'add'`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** [The earlier fix](unmounted-original-counts-as-deleted.md) proved only that the file's volume was still there.
 
-**Fix.** ADD FILES records each local file's inode, size and modification time. Before an absent original counts as deleted, `MovedOriginals` searches for that identity below the parent of its table's directory.
+**Fix.** ADD FILES records each local file's inode, size and creation time. With the modification time, an independent model-run test hid a moved file by `touch`, as it still can on a file system without creation times. Before an absent original counts as deleted, `MovedOriginals` searches for that identity below the parent of its table's directory.
 
 | Option | Result |
 |---|---|

@@ -38,10 +38,14 @@ final class DiskRegistration {
 
   private final Path directory;
 
+  /** The path by which {@link LocalDirectoryId} knows the directory, which may have links. */
+  private final Path configuredPath;
+
   /** Null if the directory is new or wiped, or was last used by an earlier release. */
   private final @Nullable UUID markedId;
 
-  private DiskRegistration(Path directory) {
+  private DiskRegistration(Path directory, Path configuredPath) {
+    this.configuredPath = configuredPath;
     this.directory = directory;
     markedId = readMarkedId(directory);
   }
@@ -53,7 +57,7 @@ final class DiskRegistration {
     if (Files.notExists(marker)) {
       Files.write(marker, new byte[0]);
     }
-    return new DiskRegistration(directory);
+    return new DiskRegistration(directory, localDirectory.toAbsolutePath().normalize());
   }
 
   /** Writes to {@code store} only for a new disk, so that a node can restart on a full store. */
@@ -76,7 +80,7 @@ final class DiskRegistration {
           "{} is not the disk that this node last used: purges wait for that one until it returns, or until 'wharf forget-node {} --keep-directory {}'",
           directory,
           directoryId.address(),
-          directory);
+          configuredPath);
     }
     if (markedId == null) {
       writeMarkedId(id);

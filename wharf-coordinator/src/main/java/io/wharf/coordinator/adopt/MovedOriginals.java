@@ -24,8 +24,8 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /**
- * Tells a deleted local original from a renamed one, which keeps its inode, size and modification
- * time. The store has records of those, each with a line for some files of one directory.
+ * Tells a deleted local original from a renamed one, which keeps its inode, size and creation time.
+ * The store has records of those, each with a line for some files of one directory.
  */
 record MovedOriginals(ObjectStore store) {
   private static final int MAX_VISITED_COUNT = 1_000_000;
@@ -167,7 +167,7 @@ record MovedOriginals(ObjectStore store) {
       throws IOException {
     return "%s %d %s"
         .formatted(
-            Files.getAttribute(file, "unix:ino"), attributes.size(), attributes.lastModifiedTime());
+            Files.getAttribute(file, "unix:ino"), attributes.size(), attributes.creationTime());
   }
 
   /** A path can hold an erased key. */

@@ -14,6 +14,7 @@ import io.wharf.schema.PartitionField;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableKeys;
 import io.wharf.sql.binder.RowLookups;
+import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.DistributedPlan;
 import io.wharf.sql.plan.ScanVersion;
 import io.wharf.sql.resolution.ComparisonKeys;
@@ -61,6 +62,9 @@ record RewrittenFiles(StatementExecutor executor, StatementScope scope, long tab
    */
   private static final double MIN_REPEATED_SHARE = 2.0 / 3;
 
+  /** The sampled rows that a table with a few duplicates may have more than once. */
+  private static final int MAX_AMBIGUOUS_ROW_COUNT = 1;
+
   /** The coordinator keeps the bounds of each column by which it has pruned. */
   private static final int MAX_PRUNING_COLUMN_COUNT = 8;
 
@@ -75,7 +79,7 @@ record RewrittenFiles(StatementExecutor executor, StatementScope scope, long tab
             .filter(file -> reasons.containsKey(file.id()) && RowDigest.isExact(file.rowCount()))
             .map(DataFile::id)
             .collect(Collectors.toSet());
-    plan.containingFileIds()
+    findContainingFiles(plan)
         .forEach(
             id ->
                 reasons.putIfAbsent(
@@ -115,7 +119,8 @@ record RewrittenFiles(StatementExecutor executor, StatementScope scope, long tab
       return;
     }
     Map<Long, Long> repeatedCounts =
-        countRepeatedRows(suspects.files(), scope.withChanges(suspects.changes()));
+        countRepeatedRows(
+            suspects.files(), scope.withChanges(suspects.changes()), ComparisonOperator.EQUAL);
     for (DataFile file : suspects.files()) {
       long repeatedCount = repeatedCounts.getOrDefault(file.id(), 0L);
       if (repeatedCount < file.rowCount()) {
@@ -153,6 +158,29 @@ record RewrittenFiles(StatementExecutor executor, StatementScope scope, long tab
     return reasons;
   }
 
+  /**
+   * Omits the files that have rows which the table has more than once. Rows then repeat by chance,
+   * and among many adopted files, some have all their marked rows in any new one.
+   */
+  private List<Long> findContainingFiles(AdoptionPlan plan) {
+    AdoptionPlan candidates =
+        plan.removeFiles(
+            plan.files().stream()
+                .map(DataFile::id)
+                .filter(id -> !plan.containingFileIds().contains(id))
+                .collect(Collectors.toSet()));
+    if (candidates.files().isEmpty()) {
+      return List.of();
+    }
+    Map<Long, Long> ambiguousCounts =
+        countRepeatedRows(
+            candidates.files(), selectSamples(candidates), ComparisonOperator.GREATER);
+    return candidates.files().stream()
+        .map(DataFile::id)
+        .filter(id -> ambiguousCounts.getOrDefault(id, 0L) <= MAX_AMBIGUOUS_ROW_COUNT)
+        .toList();
+  }
+
   /** Like {@link #findKnownDigests}. */
   private Map<Long, String> findRepeatedRows(AdoptionPlan plan) {
     TableState table = getTable(scope);
@@ -174,7 +202,7 @@ record RewrittenFiles(StatementExecutor executor, StatementScope scope, long tab
       return Map.of();
     }
     Map<Long, Long> repeatedCounts =
-        countRepeatedRows(candidates.files(), selectSamples(candidates));
+        countRepeatedRows(candidates.files(), selectSamples(candidates), ComparisonOperator.EQUAL);
     Map<Long, String> reasons = new HashMap<>();
     for (DataFile file : candidates.files()) {
       long repeatedCount = repeatedCounts.getOrDefault(file.id(), 0L);
@@ -227,8 +255,12 @@ record RewrittenFiles(StatementExecutor executor, StatementScope scope, long tab
     return domains;
   }
 
-  /** Returns, by file id, the number of rows in {@code sampled} that the table has exactly once. */
-  private Map<Long, Long> countRepeatedRows(List<DataFile> files, StatementScope sampled) {
+  /**
+   * Returns, by file id, the number of rows in {@code sampled} that the table has. {@code
+   * matchOperator} compares with 1 how often it must have them.
+   */
+  private Map<Long, Long> countRepeatedRows(
+      List<DataFile> files, StatementScope sampled, ComparisonOperator matchOperator) {
     TableDefinition table = getTable(sampled).getDefinition();
     Set<Integer> nonNullFieldIds = new HashSet<>(listPruningFieldIds(table));
     files.stream()
@@ -240,7 +272,8 @@ record RewrittenFiles(StatementExecutor executor, StatementScope scope, long tab
         table.fields().stream().filter(field -> ComparisonKeys.isComparable(field.type())).toList();
     DistributedPlan plan =
         sampled.plan(
-            RowLookups.countRepeatedRows(table, fields, nonNullFieldIds, sampled.binding()));
+            RowLookups.countRepeatedRows(
+                table, fields, nonNullFieldIds, matchOperator, sampled.binding()));
     PlanInputs inputs =
         PlanInputs.ofFiles(
             (scan, keySets) ->

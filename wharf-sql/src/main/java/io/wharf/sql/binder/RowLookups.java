@@ -26,14 +26,16 @@ public final class RowLookups {
 
   /**
    * Returns the query for the id of each written file, and the number of its distinct rows that
-   * equal exactly one row of the table in {@code fields}.
+   * equal rows of the table in {@code fields}.
    *
+   * @param matchOperator compares the number of those rows with 1
    * @param nonNullFieldIds fields that have no NULL in the written files, and may prune the table
    */
   public static KeyLookup countRepeatedRows(
       TableDefinition table,
       List<Field> fields,
       Set<Integer> nonNullFieldIds,
+      ComparisonOperator matchOperator,
       BindContext context) {
     BindState state = new BindState(context, new ParameterTypes(List.of()));
     PlanNode.Scan present =
@@ -64,8 +66,7 @@ public final class RowLookups {
             JoinKind.SEMI,
             written,
             new PlanNode.Filter(
-                groups,
-                PlanBuilders.compareWith(groups.outputs().getLast(), ComparisonOperator.EQUAL, 1)),
+                groups, PlanBuilders.compareWith(groups.outputs().getLast(), matchOperator, 1)),
             Expressions.combineConjuncts(
                 Lists.mapAll(fields, field -> comparer.apply(written, field))));
     List<Variable> fileId = List.of(getColumn(written, Field.FILE_ID));

@@ -284,6 +284,20 @@ class RewrittenFilesTest extends ExternalFileTestBase {
   }
 
   @Test
+  void addsBatchesOfDistinctRowsThatOverlapByChance() throws IOException {
+    client.execute("CREATE TABLE t (id bigint)");
+    for (int index = 0; index < 40; index++) {
+      writeFile(
+          index + ".parquet",
+          "SELECT id FROM range(5000) r (id) ORDER BY md5(id || '/%d') LIMIT 1000"
+              .formatted(index));
+      client.execute(formatAddFiles(""));
+    }
+
+    assertThat(client.query("SELECT count(*) FROM t")).isEqualTo("40000");
+  }
+
+  @Test
   void addsFilesThatDifferOnlyInPairingOrNestedValues() throws IOException {
     writeFile("a.parquet", "SELECT unnest([1, 2]) AS id, unnest([[1], [2]]) AS items");
     client.execute("CREATE TABLE t (id int, items int[])", formatAddFiles(""));

@@ -42,6 +42,7 @@ final class ReturningErasures {
             "snapshot too old: this transaction has erased rows of a table since the write that returns these rows: fetch all rows before the ERASE");
       }
       Snapshot newest = transactions.getNewestSnapshot(true);
+      transaction.validateErasedSources(isSource, newest);
       if (newest.getErasures().values().stream()
           .flatMap(List::stream)
           .anyMatch(batch -> batch.lastSequence() > transaction.getSnapshotSequence())) {

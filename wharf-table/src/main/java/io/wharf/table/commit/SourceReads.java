@@ -18,6 +18,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -161,20 +162,42 @@ public final class SourceReads {
               || filledIds.stream().noneMatch(id -> mayMissErasure(source, id, end))) {
             return;
           }
-          List<ErasureBatch> batches = newest.getErasures(sourceId);
-          if (!batches.isEmpty() && batches.getLast().lastSequence() > sequence) {
+          if (hasLaterErasure(sourceId, sequence, newest)) {
             // The erased key's row may have been updated or deleted first, so every write counts.
             validatedIds.add(sourceId);
           } else {
             addTo(selected, end.getSequence(), createErasureRead(source));
           }
         });
+    addReadsOf(validatedIds, selected);
+    return selected;
+  }
+
+  /** Returns the reads of those sources that match {@code isSource} and have since had an ERASE. */
+  NavigableMap<Long, List<ScanRead>> selectErasedReads(LongPredicate isSource, Snapshot newest) {
+    Set<Long> erasedIds = new HashSet<>();
+    firstSequences.forEach(
+        (sourceId, sequence) -> {
+          if (isSource.test(sourceId) && hasLaterErasure(sourceId, sequence, newest)) {
+            erasedIds.add(sourceId);
+          }
+        });
+    NavigableMap<Long, List<ScanRead>> selected = new TreeMap<>();
+    addReadsOf(erasedIds, selected);
+    return selected;
+  }
+
+  private static boolean hasLaterErasure(long tableId, long sequence, Snapshot newest) {
+    List<ErasureBatch> batches = newest.getErasures(tableId);
+    return !batches.isEmpty() && batches.getLast().lastSequence() > sequence;
+  }
+
+  private void addReadsOf(Set<Long> sourceIds, Map<Long, List<ScanRead>> selected) {
     readsBySequence.forEach(
         (sequence, reads) ->
             reads.stream()
-                .filter(read -> validatedIds.contains(read.tableId()))
+                .filter(read -> sourceIds.contains(read.tableId()))
                 .forEach(read -> addTo(selected, sequence, read)));
-    return selected;
   }
 
   private static boolean mayMissErasure(TableDefinition source, long filledId, Snapshot end) {

@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -409,21 +410,36 @@ public final class Transaction {
 
   /** Returns the source reads that the commit depends on, after moving them to the base. */
   private List<ScanRead> validateSourceReads() {
+    return (validatesReads && !sourceReads.isEmpty())
+        ? validateReads(
+            sourceReads.selectValidatedReads(
+                changes, getBase(), updateOverlay(), validator.log.getLatest()),
+            getSnapshotSequence())
+        : List.of();
+  }
+
+  /**
+   * Throws 40001 if an ERASE up to {@code newest} may concern a row that the transaction has copied
+   * from one of the tables that {@code isSource} accepts.
+   */
+  public void validateErasedSources(LongPredicate isSource, Snapshot newest) {
+    List<ScanRead> _ =
+        validateReads(sourceReads.selectErasedReads(isSource, newest), newest.getSequence());
+  }
+
+  /** Validates each read from its sequence up to {@code endSequence}, and returns all of them. */
+  private List<ScanRead> validateReads(
+      NavigableMap<Long, List<ScanRead>> readsBySequence, long endSequence) {
     List<ScanRead> validated = new ArrayList<>();
-    if (validatesReads && !sourceReads.isEmpty()) {
-      NavigableMap<Long, List<ScanRead>> selected =
-          sourceReads.selectValidatedReads(
-              changes, getBase(), updateOverlay(), validator.log.getLatest());
-      selected.forEach(
-          (sequence, added) -> {
-            validated.addAll(added);
-            passCommits(
-                new Rebase(id, validated, List.of()),
-                sequence,
-                requireNonNullElse(selected.higherKey(sequence), getSnapshotSequence()),
-                () -> {});
-          });
-    }
+    readsBySequence.forEach(
+        (sequence, added) -> {
+          validated.addAll(added);
+          passCommits(
+              new Rebase(id, validated, List.of()),
+              sequence,
+              requireNonNullElse(readsBySequence.higherKey(sequence), endSequence),
+              () -> {});
+        });
     return validated;
   }
 

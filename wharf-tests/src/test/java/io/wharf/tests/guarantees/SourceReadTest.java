@@ -2,7 +2,11 @@ package io.wharf.tests.guarantees;
 
 import static io.wharf.tests.guarantees.SqlClient.SUCCESS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -188,6 +192,27 @@ class SourceReadTest extends InProcessClusterTest {
 
     assertThat(runBeside(fill, formatDomainErasure(2), laterSql)).isEqualTo("00000 40001");
     assertThat(runBeside(fill, formatDomainErasure(9), laterSql)).isEqualTo("55P03 00000");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"TEMPORARY, false", "TEMPORARY, true", "'', false"})
+  void fetchOfCopiedRowsFailsAfterTheirErasure(String modifier, boolean runsOtherStatement)
+      throws SQLException {
+    joinDomain("t");
+    first.getConnection().setAutoCommit(false);
+    first.execute("CREATE %s TABLE next (id integer)".formatted(modifier));
+    try (Statement statement = first.getConnection().createStatement()) {
+      statement.setFetchSize(1);
+      ResultSet rows =
+          statement.executeQuery("INSERT INTO next SELECT id FROM t ORDER BY id RETURNING id");
+      assertThat(rows.next()).isTrue();
+      second.execute(formatDomainErasure(2));
+      if (runsOtherStatement) {
+        first.execute("SELECT 1");
+      }
+
+      assertThatThrownBy(rows::next).hasFieldOrPropertyWithValue("SQLState", "40001");
+    }
   }
 
   @Test

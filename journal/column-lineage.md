@@ -20,7 +20,8 @@ Only the last was built.
 
 **Two columns are related only if the log says so, and where it cannot say, all are.**
 
-- `ColumnInputs` walks a write's bound plan. It marks a pair as computed unless the value keeps its text, which is what a tombstone hashes. Equalities count in both directions, because `USING` takes the key from either side.
+- `ColumnInputs` walks a write's bound plan. It marks a pair as computed unless the value keeps its text, which is what a tombstone hashes. Every comparison connects its columns in both directions, because `USING` takes the key from either side, and a literal is connected with all columns of its row.
+- Those indirect pairs only widen a test. A live column [excuses a value](bugs/restore-trusts-compared-columns.md) only if it continues the tested column directly, and no other column of that table.
 - A computed key cannot be tested. A dropped source is then refused, and a rebuilt one is accepted only if the rebuild has every value that the restore would keep.
 - Copies between tables count at any time, because a recurring one is logged once. Updates and renames within a table count only after the backup, and are logged each time.
   Otherwise two column replacements through one temporary name would relate their columns forever.

@@ -15,6 +15,7 @@ Refusing counts, sums, conditions, lengths and remainders: each stands for many 
 **Failed attempt.** The first version also refused `any_value`, which the binder adds for a key that depends on a grouped primary key. That column now joins.
 
 **Cost.** A job that stores only a hash or a cast of the key needs one option, or a post-hook. Three test cases that expected such a copy to stay outside now use a remainder or a count.
+`CombinationTest` merges arbitrary expressions of a member into other tables, so it now sets `erase_domain = ''` on those.
 
 **Left.** Files and clients' rows have no origin. Neither has a member's column other than its erase key, such as a surrogate key.
 

@@ -71,7 +71,9 @@ public record ColumnLineage(
   ColumnLineage renameColumn(Name table, String oldName, String newName, long sequence) {
     ColumnLineage next =
         addCopies(
-            new Edge(table, table), List.of(new ColumnCopy(oldName, newName, false)), sequence);
+            new Edge(table, table),
+            List.of(new ColumnCopy(oldName, newName, false, true)),
+            sequence);
     UnaryOperator<String> renamer = name -> name.equals(oldName) ? newName : name;
     for (Map.Entry<Edge, Map<ColumnCopy, Long>> entry : copiesByEdge.entrySet()) {
       boolean isSource = entry.getKey().source.equals(table);
@@ -83,7 +85,8 @@ public record ColumnLineage(
                         new ColumnCopy(
                             isSource ? renamer.apply(copy.sourceColumn()) : copy.sourceColumn(),
                             isSource ? copy.targetColumn() : renamer.apply(copy.targetColumn()),
-                            copy.isComputed()))
+                            copy.isComputed(),
+                            copy.isDirect()))
                 .toList();
         next = next.addCopies(entry.getKey(), renamed, sequence);
       }

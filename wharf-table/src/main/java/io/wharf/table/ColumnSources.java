@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -30,11 +31,13 @@ public final class ColumnSources {
    * A column of the tables under one name.
    *
    * @param isComputed false if its values keep their text on the way
+   * @param isDirect false if the values came from elsewhere, and may only equal its own
    */
-  public record Source(Name table, String column, boolean isComputed) {}
+  public record Source(Name table, String column, boolean isComputed, boolean isDirect) {}
 
   private final ColumnLineage columns;
   private final long startSequence;
+  private final Predicate<Name> keepsEarlierCopies;
   private final Map<Name, List<Name>> renamedByTarget = new HashMap<>();
   private final Map<Name, List<Name>> copiedByTarget = new HashMap<>();
 
@@ -42,8 +45,14 @@ public final class ColumnSources {
   private final Map<Edge, Map<String, List<Map.Entry<ColumnCopy, Long>>>> indexesByEdge =
       new HashMap<>();
 
-  /** Uses all copies between tables, and the renames and updates after {@code startSequence}. */
-  public ColumnSources(TableLineage lineage, long startSequence) {
+  /**
+   * Uses the copies, renames and updates after {@code startSequence}.
+   *
+   * @param keepsEarlierCopies accepts the targets whose earlier copies from other tables count too
+   */
+  public ColumnSources(
+      TableLineage lineage, long startSequence, Predicate<Name> keepsEarlierCopies) {
+    this.keepsEarlierCopies = keepsEarlierCopies;
     columns = lineage.columns();
     this.startSequence = startSequence;
     lineage
@@ -64,7 +73,7 @@ public final class ColumnSources {
    */
   public Set<Source> findSources(Name table, Collection<String> columnNames) {
     Set<Source> sources = new HashSet<>();
-    columnNames.forEach(name -> sources.add(new Source(table, name, false)));
+    columnNames.forEach(name -> sources.add(new Source(table, name, false, true)));
     Queue<Source> pending = new ArrayDeque<>(sources);
     while (!pending.isEmpty()) {
       visitDirectSources(
@@ -80,16 +89,16 @@ public final class ColumnSources {
 
   private void visitDirectSources(Source target, Consumer<Source> visitor) {
     for (Name name : renamedByTarget.getOrDefault(target.table, List.of())) {
-      visitor.accept(new Source(name, target.column, target.isComputed));
+      visitor.accept(new Source(name, target.column, target.isComputed, target.isDirect));
     }
     for (Name name : copiedByTarget.getOrDefault(target.table, List.of())) {
       Edge edge = new Edge(name, target.table);
       if (target.column.equals(ANY_COLUMN)
           || columns.untracedSequence() > startSequence
           || !columns.copiesByEdge().containsKey(edge)) {
-        visitor.accept(new Source(name, ANY_COLUMN, target.isComputed));
+        visitor.accept(new Source(name, ANY_COLUMN, target.isComputed, target.isDirect));
       }
-      visitCopies(edge, target, 0, visitor);
+      visitCopies(edge, target, keepsEarlierCopies.test(target.table) ? 0 : startSequence, visitor);
     }
     visitCopies(new Edge(target.table, target.table), target, startSequence, visitor);
   }
@@ -107,7 +116,10 @@ public final class ColumnSources {
         .map(
             copy ->
                 new Source(
-                    edge.source(), copy.sourceColumn(), target.isComputed || copy.isComputed()))
+                    edge.source(),
+                    copy.sourceColumn(),
+                    target.isComputed || copy.isComputed(),
+                    target.isDirect && copy.isDirect()))
         .forEach(visitor);
   }
 }

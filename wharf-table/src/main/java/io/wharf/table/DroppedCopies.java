@@ -49,7 +49,7 @@ final class DroppedCopies {
             .filter(sequence -> sequence != FileVersion.UNASSIGNED)
             .reduce(Long.MAX_VALUE, Math::min);
     Set<Name> sourceNames =
-        new ColumnSources(editor.lineage, 0)
+        new ColumnSources(editor.lineage, 0, _ -> true)
                 .findSources(copyName, copy.definition.fields().stream().map(Field::name).toList())
                 .stream()
                 .map(ColumnSources.Source::table)

@@ -106,7 +106,8 @@ public record TableLineage(
     return sequencesByEvent.getOrDefault(Event.ofCopy(sourceName, targetName), 0L)
             > getRemovalSequence(targetName)
         && known != null
-        && known.keySet().containsAll(copies);
+        && copies.stream()
+            .allMatch(copy -> known.getOrDefault(copy, 0L) > getRemovalSequence(targetName));
   }
 
   /**

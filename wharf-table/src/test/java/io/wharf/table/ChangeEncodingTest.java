@@ -190,7 +190,7 @@ class ChangeEncodingTest {
         "e20d1309070000000000000012080800000000000000");
     assertEncoding(
         new Change.CopyRows(
-            7, List.of(8L), false, Map.of(8L, List.of(new ColumnCopy("a", "b", true)))),
+            7, List.of(8L), false, Map.of(8L, List.of(new ColumnCopy("a", "b", true, false)))),
         "e20d28090700000000000000120808000000000000002213090800000000000000"
             + "12080a01611201621801");
     assertEncoding(new Change.ReassignEraseKey(7), "e9010700000000000000");

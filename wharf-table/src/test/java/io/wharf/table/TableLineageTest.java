@@ -21,7 +21,7 @@ class TableLineageTest {
     Name live = new Name("public", "live");
     List<ColumnCopy> manyCopies =
         IntStream.range(0, ColumnLineage.MAX_COPY_COUNT)
-            .mapToObj(index -> new ColumnCopy("a", "c" + index, false))
+            .mapToObj(index -> new ColumnCopy("a", "c" + index, false, true))
             .toList();
     TableLineage lineage =
         TableLineage.createEmpty(0)
@@ -35,14 +35,15 @@ class TableLineageTest {
 
     TableLineage reduced = lineage.removeOldestColumns(Set.of(source, live), 4);
 
-    Source anyColumn = new Source(source, ColumnSources.ANY_COLUMN, false);
+    Source anyColumn = new Source(source, ColumnSources.ANY_COLUMN, false, true);
     assertThat(reduced.columns().copyCount()).isEqualTo(2);
-    assertThat(new ColumnSources(reduced, 3).findSources(dropped, List.of("c0")))
+    assertThat(new ColumnSources(reduced, 3, _ -> true).findSources(dropped, List.of("c0")))
         .contains(anyColumn);
-    assertThat(new ColumnSources(reduced, 3).findSources(live, List.of("c0")))
-        .contains(new Source(source, "a", false))
+    assertThat(new ColumnSources(reduced, 3, _ -> true).findSources(live, List.of("c0")))
+        .contains(new Source(source, "a", false, true))
         .doesNotContain(anyColumn);
-    assertThat(new ColumnSources(reduced, 2).findSources(live, List.of("c0"))).contains(anyColumn);
+    assertThat(new ColumnSources(reduced, 2, _ -> true).findSources(live, List.of("c0")))
+        .contains(anyColumn);
   }
 
   @Test

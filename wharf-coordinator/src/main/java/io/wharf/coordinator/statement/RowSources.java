@@ -10,6 +10,7 @@ import io.wharf.sql.plan.Fragment;
 import io.wharf.sql.plan.LogicalStatement.Modification;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
+import io.wharf.table.ColumnSources;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
 import io.wharf.table.model.Change;
@@ -128,14 +129,17 @@ final class RowSources {
     for (int index = 0; index < fields.size(); index++) {
       Field field = fields.get(index);
       for (ScannedColumn column : inputs.findScannedColumns(write.newRows().values().get(index))) {
-        if (column.isComputed()
-            || column.tableId() != write.table().id()
-            || column.field().id() != field.id()) {
+        Field source = column.field();
+        if (column.tableId() != write.table().id()
+            || (source != null && (column.isComputed() || source.id() != field.id()))) {
+          String sourceName =
+              source == null
+                  ? ColumnSources.ANY_COLUMN
+                  : getPresentName(column.tableId(), source, snapshot);
           copiesBySourceId
               .computeIfAbsent(column.tableId(), _ -> new TreeSet<>())
               .add(
-                  new ColumnCopy(
-                      getPresentName(column, snapshot), field.name(), column.isComputed()));
+                  new ColumnCopy(sourceName, field.name(), column.isComputed(), column.isDirect()));
           copyCount++;
         }
       }
@@ -147,11 +151,11 @@ final class RowSources {
   }
 
   /** The scan of a past version has the column's name of that time. */
-  private static String getPresentName(ScannedColumn column, Snapshot snapshot) {
-    TableState table = snapshot.findTable(column.tableId());
-    return table != null && table.getDefinition().hasField(column.field().id())
-        ? table.getDefinition().getField(column.field().id()).name()
-        : column.field().name();
+  private static String getPresentName(long tableId, Field field, Snapshot snapshot) {
+    TableState table = snapshot.findTable(tableId);
+    return table != null && table.getDefinition().hasField(field.id())
+        ? table.getDefinition().getField(field.id()).name()
+        : field.name();
   }
 
   private static boolean isCommitted(StatementScope scope, long tableId) {

@@ -17,29 +17,35 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the scanned columns from which a column of a bound plan may get its values. Two columns
- * that any condition equates count as inputs of each other.
+ * Finds the scanned columns from which a column of a bound plan may get its values. The columns
+ * that any condition compares count as indirect inputs of each other, and all columns beside a
+ * literal count as its indirect inputs.
  */
 public final class ColumnInputs {
   /**
    * A column of a scan.
    *
+   * @param field null for every column of the table
    * @param isComputed false if a value keeps its text on the way, and therefore its tombstone
+   * @param isDirect false if the values come from elsewhere, and may only equal those of the column
    */
-  public record ScannedColumn(long tableId, Field field, boolean isComputed) {}
+  public record ScannedColumn(
+      long tableId, @Nullable Field field, boolean isComputed, boolean isDirect) {}
 
-  private record Input(Variable variable, boolean isComputed) {}
+  private record Input(Variable variable, boolean isComputed, boolean isDirect) {}
 
   /** The changes of the WITH clause, whose RETURNING rows are external inputs. */
   private final Map<String, Modification> partsBySourceName;
 
   private final Map<Variable, List<Input>> inputsByVariable = new HashMap<>();
   private final Map<Variable, ScannedColumn> columnsByVariable = new HashMap<>();
+  private final Map<Variable, Set<Long>> tableIdsByLiteral = new HashMap<>();
+  private final Map<Integer, Set<Long>> tableIdsByCteId = new HashMap<>();
   private final Map<Variable, PlanNode.Recursion> recursionsByRowsId = new HashMap<>();
-  private final Set<Integer> visitedCteIds = new HashSet<>();
-  private final Set<String> visitedSourceNames = new HashSet<>();
+  private final Map<String, Set<Long>> tableIdsBySourceName = new HashMap<>();
 
   public ColumnInputs(PlanNode root, Map<String, Modification> partsBySourceName) {
     this.partsBySourceName = partsBySourceName;
@@ -47,51 +53,79 @@ public final class ColumnInputs {
   }
 
   public Set<ScannedColumn> findScannedColumns(Variable output) {
-    Set<ScannedColumn> columns = new LinkedHashSet<>();
-    Set<Input> visited = new HashSet<>(Set.of(new Input(output, false)));
+    Set<Input> visited = new LinkedHashSet<>(Set.of(new Input(output, false, true)));
     Queue<Input> pending = new ArrayDeque<>(visited);
     while (!pending.isEmpty()) {
       Input current = pending.remove();
-      ScannedColumn column = columnsByVariable.get(current.variable);
-      if (column != null) {
-        columns.add(new ScannedColumn(column.tableId, column.field, current.isComputed));
-      }
       for (Input input : inputsByVariable.getOrDefault(current.variable, List.of())) {
-        Input next = new Input(input.variable, current.isComputed || input.isComputed);
-        if (visited.add(next)) {
+        Input next =
+            new Input(
+                input.variable,
+                current.isComputed || input.isComputed,
+                current.isDirect && input.isDirect);
+        // A condition also leads back to its own column, which says nothing new about it.
+        boolean isKnown =
+            !next.isDirect
+                && (visited.contains(new Input(next.variable, false, true))
+                    || visited.contains(new Input(next.variable, false, false)));
+        if (!isKnown && visited.add(next)) {
           pending.add(next);
         }
+      }
+    }
+    Set<ScannedColumn> columns = new LinkedHashSet<>();
+    for (Input input : visited) {
+      ScannedColumn column = columnsByVariable.get(input.variable);
+      if (column != null) {
+        columns.add(
+            new ScannedColumn(column.tableId, column.field, input.isComputed, input.isDirect));
+      }
+      if (!input.isComputed) {
+        tableIdsByLiteral
+            .getOrDefault(input.variable, Set.of())
+            .forEach(tableId -> columns.add(new ScannedColumn(tableId, null, false, false)));
       }
     }
     return columns;
   }
 
-  private void visitPlan(PlanNode node) {
+  /** Returns the tables from which the rows of {@code node} come. */
+  private Set<Long> visitPlan(PlanNode node) {
     if (node instanceof PlanNode.CteReference reference) {
-      if (visitedCteIds.add(reference.cteId())) {
-        visitPlan(reference.plan());
-      }
       addRows(List.of(reference.plan().outputs()), node);
-      return;
+      return visitOnce(tableIdsByCteId, reference.cteId(), reference.plan());
     }
     if (node instanceof PlanNode.Recursion recursion) {
       recursionsByRowsId.put(recursion.rowsId(), recursion);
     }
     List<PlanNode> children = PlanNodes.getChildren(node);
-    children.forEach(this::visitPlan);
+    Set<Long> tableIds = new HashSet<>();
+    children.forEach(child -> tableIds.addAll(visitPlan(child)));
     PlanNodes.getRepresentativeExpressions(node).forEach(this::visitExpression);
     switch (node) {
-      case PlanNode.Scan scan ->
-          scan.columns().stream()
-              .filter(column -> !column.field().isSystemField())
-              .forEach(
-                  column ->
-                      columnsByVariable.put(
-                          column.variable(),
-                          new ScannedColumn(scan.tableId(), column.field(), false)));
-      case PlanNode.ExternalInput input -> visitExternalInput(input);
-      case PlanNode.Project project ->
-          addRows(List.of(Lists.mapAll(project.assignments(), Assignment::expression)), node);
+      case PlanNode.Scan scan -> {
+        tableIds.add(scan.tableId());
+        scan.columns().stream()
+            .filter(column -> !column.field().isSystemField())
+            .forEach(
+                column ->
+                    columnsByVariable.put(
+                        column.variable(),
+                        new ScannedColumn(scan.tableId(), column.field(), false, true)));
+      }
+      case PlanNode.ExternalInput input -> {
+        Modification part = partsBySourceName.get(input.sourceName());
+        if (part != null) {
+          tableIds.addAll(visitOnce(tableIdsBySourceName, input.sourceName(), part.root()));
+          addRows(List.of(Lists.mapAll(input.columnIndexes(), part.returning()::get)), input);
+        }
+      }
+      case PlanNode.Project project -> {
+        addRows(List.of(Lists.mapAll(project.assignments(), Assignment::expression)), node);
+        project.assignments().stream()
+            .filter(assignment -> isLiteralKey(assignment.expression()))
+            .forEach(assignment -> tableIdsByLiteral.put(assignment.variable(), tableIds));
+      }
       case PlanNode.UnionAll _, PlanNode.Recursion _ ->
           addRows(Lists.mapAll(children, PlanNode::outputs), node);
       case PlanNode.WorkingTable table ->
@@ -114,16 +148,29 @@ public final class ColumnInputs {
           PlanNode.CteReference _,
           PlanNode.ExchangeInput _ -> {}
     }
+    return tableIds;
   }
 
-  private void visitExternalInput(PlanNode.ExternalInput input) {
-    Modification part = partsBySourceName.get(input.sourceName());
-    if (part != null) {
-      if (visitedSourceNames.add(input.sourceName())) {
-        visitPlan(part.root());
-      }
-      addRows(List.of(Lists.mapAll(input.columnIndexes(), part.returning()::get)), input);
+  private <K> Set<Long> visitOnce(Map<K, Set<Long>> tableIdsByKey, K key, PlanNode plan) {
+    Set<Long> tableIds = tableIdsByKey.get(key);
+    if (tableIds == null) {
+      tableIds = visitPlan(plan);
+      tableIdsByKey.put(key, tableIds);
     }
+    return tableIds;
+  }
+
+  /** A client may have read such a value from any column of the row. */
+  private static boolean isLiteralKey(Expression value) {
+    return TableKeys.isKeyType(value.type())
+        && !Expressions.containsMatch(
+            value, part -> part instanceof Variable || part instanceof Expression.Subquery)
+        && Expressions.containsMatch(
+            value,
+            part ->
+                part instanceof Expression.Parameter
+                    || (part instanceof Expression.Constant constant
+                        && !constant.value().isNull()));
   }
 
   private void visitExpression(Expression expression) {
@@ -132,21 +179,35 @@ public final class ColumnInputs {
     }
     if (expression instanceof Expression.Subquery subquery) {
       visitPlan(subquery.plan());
-    } else if (expression instanceof Expression.Comparison comparison
-        && (comparison.operator() == ComparisonOperator.EQUAL
-            || comparison.operator() == ComparisonOperator.NOT_DISTINCT)) {
-      addEquality(comparison.left(), comparison.right());
-      addEquality(comparison.right(), comparison.left());
+    } else if (expression instanceof Expression.Comparison comparison) {
+      addComparison(comparison.left(), List.of(comparison.right()), false);
+    } else if (expression instanceof Expression.InList in) {
+      addComparison(in.operand(), in.elements(), false);
+    } else if (expression instanceof Expression.Call call
+        && call.type().equals(Type.BOOLEAN)
+        && !call.arguments().isEmpty()) {
+      addComparison(
+          call.arguments().getFirst(), call.arguments().subList(1, call.arguments().size()), true);
     }
     Expressions.getChildren(expression).forEach(this::visitExpression);
   }
 
-  private void addEquality(Expression destination, Expression source) {
-    List<Input> inputs = new ArrayList<>();
-    collectInputs(destination, false, inputs);
-    inputs.stream()
-        .filter(input -> !input.isComputed)
-        .forEach(input -> addInputs(input.variable, source, false));
+  private void addComparison(Expression left, List<Expression> others, boolean isComputed) {
+    List<Input> leftInputs = new ArrayList<>();
+    List<Input> rightInputs = new ArrayList<>();
+    collectInputs(left, isComputed, leftInputs);
+    others.forEach(other -> collectInputs(other, isComputed, rightInputs));
+    for (Input first : new LinkedHashSet<>(leftInputs)) {
+      for (Input second : new LinkedHashSet<>(rightInputs)) {
+        boolean changesText = first.isComputed || second.isComputed;
+        getInputs(first.variable).add(new Input(second.variable, changesText, false));
+        getInputs(second.variable).add(new Input(first.variable, changesText, false));
+      }
+    }
+  }
+
+  private List<Input> getInputs(Variable variable) {
+    return inputsByVariable.computeIfAbsent(variable, _ -> new ArrayList<>());
   }
 
   private void addAggregate(AggregateCall call) {
@@ -174,17 +235,16 @@ public final class ColumnInputs {
 
   private void addInputs(Variable output, Expression value, boolean isComputed) {
     if (!(value instanceof Expression.Constant) && !value.equals(output)) {
-      collectInputs(
-          value, isComputed, inputsByVariable.computeIfAbsent(output, _ -> new ArrayList<>()));
+      collectInputs(value, isComputed, getInputs(output));
     }
   }
 
   private static void collectInputs(Expression value, boolean isComputed, List<Input> inputs) {
     if (value instanceof Variable variable) {
-      inputs.add(new Input(variable, isComputed));
+      inputs.add(new Input(variable, isComputed, true));
     } else if (value instanceof Expression.Subquery subquery) {
       if (subquery.kind() == Expression.SubqueryKind.SCALAR) {
-        inputs.add(new Input(subquery.plan().outputs().getFirst(), isComputed));
+        inputs.add(new Input(subquery.plan().outputs().getFirst(), isComputed, true));
       }
     } else if (value instanceof Expression.Case choice) {
       int previousCount = inputs.size();

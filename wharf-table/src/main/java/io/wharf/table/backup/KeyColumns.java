@@ -5,23 +5,40 @@ import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableKeys;
 import io.wharf.table.ColumnSources;
 import io.wharf.table.ColumnSources.Source;
+import io.wharf.table.Snapshot;
+import io.wharf.table.TableLineage;
 import io.wharf.table.model.ErasureGuard.Name;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Finds the columns of a table whose values may have reached a column of another table. */
 final class KeyColumns {
   /** Unless {@code isComputed}, the values of {@code field} can be tested against tombstones. */
   record KeyColumn(Field field, boolean isComputed) {}
 
-  private final ColumnSources lineage;
-  private final Map<Source, Set<Source>> sourcesByColumn = new HashMap<>();
+  private record Column(Name table, String name) {}
 
-  KeyColumns(ColumnSources lineage) {
-    this.lineage = lineage;
+  private final ColumnSources allCopies;
+
+  /** Omits the earlier copies to tables that were gone at the backup. */
+  private final ColumnSources laterCopies;
+
+  private final Map<Column, Set<Source>> sourcesByColumn = new HashMap<>();
+  private final Map<Column, Set<Source>> directSourcesByColumn = new HashMap<>();
+
+  KeyColumns(Snapshot saved, TableLineage lineage) {
+    allCopies = new ColumnSources(lineage, saved.getSequence(), _ -> true);
+    laterCopies =
+        new ColumnSources(
+            lineage,
+            saved.getSequence(),
+            name ->
+                TableDefinition.isTemporarySchema(name.schemaName())
+                    || saved.findTable(name.schemaName(), name.name()) != null);
   }
 
   /** Returns every column from which a client may have taken a key. */
@@ -32,33 +49,58 @@ final class KeyColumns {
         .toList();
   }
 
-  /** Returns the columns of {@code table} that may have filled {@code column} of {@code target}. */
+  /**
+   * Returns the columns of {@code table} whose values {@code column} of {@code target} may have.
+   */
   List<KeyColumn> listSources(TableDefinition table, Name target, String column) {
-    Set<Source> sources = findSources(target, column);
-    Name name = Name.of(table);
-    List<KeyColumn> columns = new ArrayList<>();
-    for (Field field : table.fields()) {
-      boolean isKeyType = TableKeys.isKeyType(field.type());
-      if (sources.contains(new Source(name, field.name(), true))
-          || sources.contains(new Source(name, ColumnSources.ANY_COLUMN, true))) {
-        columns.add(new KeyColumn(field, true));
-      } else if (sources.contains(new Source(name, field.name(), false))) {
-        // Another table under this name may have had the column with another type.
-        columns.add(new KeyColumn(field, !isKeyType));
-      } else if (isKeyType && sources.contains(new Source(name, ColumnSources.ANY_COLUMN, false))) {
-        columns.add(new KeyColumn(field, false));
-      }
-    }
-    return columns;
+    return selectColumns(
+        table,
+        sourcesByColumn.computeIfAbsent(
+            new Column(target, column), _ -> allCopies.findSources(target, List.of(column))));
+  }
+
+  /**
+   * Returns those of {@link #listSources} from which statements may have taken the values. A column
+   * that they only compared is a reason for a test, but shows no continuation.
+   */
+  List<KeyColumn> listDirectSources(TableDefinition table, Name target, String column) {
+    return selectColumns(table, findDirectSources(target, column));
   }
 
   /** Returns whether {@code column} of {@code target} is recorded to continue {@code field}. */
   boolean hasUnchangedCopy(TableDefinition table, Field field, Name target, String column) {
-    return findSources(target, column).contains(new Source(Name.of(table), field.name(), false));
+    return findDirectSources(target, column)
+        .contains(new Source(Name.of(table), field.name(), false, true));
   }
 
-  private Set<Source> findSources(Name table, String column) {
-    return sourcesByColumn.computeIfAbsent(
-        new Source(table, column, false), _ -> lineage.findSources(table, List.of(column)));
+  private Set<Source> findDirectSources(Name table, String column) {
+    return directSourcesByColumn.computeIfAbsent(
+        new Column(table, column),
+        _ ->
+            laterCopies.findSources(table, List.of(column)).stream()
+                .filter(Source::isDirect)
+                .collect(Collectors.toSet()));
+  }
+
+  private static List<KeyColumn> selectColumns(TableDefinition table, Set<Source> sources) {
+    Map<String, Boolean> isComputedByName =
+        sources.stream()
+            .filter(source -> source.table().equals(Name.of(table)))
+            .collect(Collectors.toMap(Source::column, Source::isComputed, Boolean::logicalOr));
+    Boolean isAnyComputed = isComputedByName.get(ColumnSources.ANY_COLUMN);
+    List<KeyColumn> columns = new ArrayList<>();
+    for (Field field : table.fields()) {
+      boolean isKeyType = TableKeys.isKeyType(field.type());
+      Boolean isComputed = isComputedByName.get(field.name());
+      if (Boolean.TRUE.equals(isAnyComputed)) {
+        columns.add(new KeyColumn(field, true));
+      } else if (isComputed != null) {
+        // Another table under this name may have had the column with another type.
+        columns.add(new KeyColumn(field, isComputed || !isKeyType));
+      } else if (isAnyComputed != null && isKeyType) {
+        columns.add(new KeyColumn(field, false));
+      }
+    }
+    return columns;
   }
 }

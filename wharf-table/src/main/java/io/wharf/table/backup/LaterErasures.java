@@ -17,7 +17,6 @@ import io.wharf.storage.ObjectNames;
 import io.wharf.storage.ObjectStore;
 import io.wharf.storage.file.DataFile;
 import io.wharf.storage.file.DeletionVector;
-import io.wharf.table.ColumnSources;
 import io.wharf.table.DomainIndex;
 import io.wharf.table.Snapshot;
 import io.wharf.table.SnapshotEditor;
@@ -100,7 +99,7 @@ final class LaterErasures {
         };
     newer = sourceLog == null ? StoreContent.readBackupSnapshot(source) : sourceLog.getLatest();
     lineage = new LineageGraph(saved, newer);
-    keyColumns = new KeyColumns(new ColumnSources(newer.getLineage(), saved.getSequence()));
+    keyColumns = new KeyColumns(saved, newer.getLineage());
     String divergence = ErasureSources.findDivergence(saved, newer, sourceLog);
     if (divergence != null) {
       unprovenCauses.add("every table may lack erasures, because " + divergence);

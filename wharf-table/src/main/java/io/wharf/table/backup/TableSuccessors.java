@@ -192,14 +192,14 @@ final class TableSuccessors {
     return listErasedTargets(graph.findReloadNames(Name.of(table)));
   }
 
-  /** Returns the tables with later erasures that statements filled from a rebuilt {@code table}. */
+  /**
+   * Returns the tables with later erasures that statements filled from a replaced {@code table}.
+   */
   List<ErasedTarget> listErasedCopyTargets() {
     if (hasKeptName) {
       return List.of();
     }
-    Set<Name> targetNames = graph.findDerivedNames(Name.of(table));
-    targetNames.removeAll(successorNames);
-    return listErasedTargets(targetNames);
+    return listErasedTargets(graph.findDerivedNames(Name.of(table)));
   }
 
   /**
@@ -208,22 +208,35 @@ final class TableSuccessors {
    */
   Map<TableState, List<Field>> findLiveColumns(KeyColumn column, ErasedTarget target) {
     Map<TableState, List<Field>> fieldsByHolder = new LinkedHashMap<>();
+    // Each part of a composite key may occur in other rows.
+    if (column.isComputed()
+        && keyColumns.listSources(table, target.name(), target.keyName()).stream()
+                .filter(KeyColumn::isComputed)
+                .count()
+            > 1) {
+      return fieldsByHolder;
+    }
     for (TableState holder : streamHolders(newer, graph.findLaterNames(Name.of(table))).toList()) {
       TableDefinition live = holder.getDefinition();
       fieldsByHolder.put(
           holder,
           live.fields().stream()
               .filter(field -> !field.type().isNested())
-              .filter(
-                  field ->
-                      keyColumns.hasUnchangedCopy(
-                              table, column.field(), Name.of(live), field.name())
-                          || (!column.isComputed()
-                              && keyColumns.hasUnchangedCopy(
-                                  live, field, target.name(), target.keyName())))
+              .filter(field -> continuesColumn(live, field, column, target))
               .toList());
     }
     return fieldsByHolder;
+  }
+
+  /** A live column that has also got values of another column of {@code table} proves nothing. */
+  private boolean continuesColumn(
+      TableDefinition live, Field field, KeyColumn column, ErasedTarget target) {
+    Name name = Name.of(live);
+    return keyColumns.listDirectSources(table, name, field.name()).stream()
+            .allMatch(source -> source.field().id() == column.field().id())
+        && (keyColumns.hasUnchangedCopy(table, column.field(), name, field.name())
+            || (!column.isComputed()
+                && keyColumns.hasUnchangedCopy(live, field, target.name(), target.keyName())));
   }
 
   /** A dropped table with tombstones of its own is refused as a successor of some table. */
@@ -291,7 +304,7 @@ final class TableSuccessors {
 
   /** Returns whether {@code column} of {@code target} may have other values than {@code key}. */
   private boolean hasOtherSource(Field key, Name target, String column) {
-    return keyColumns.listSources(table, target, column).stream()
+    return keyColumns.listDirectSources(table, target, column).stream()
         .anyMatch(source -> source.isComputed() || source.field().id() != key.id());
   }
 

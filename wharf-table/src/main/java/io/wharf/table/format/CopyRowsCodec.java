@@ -46,12 +46,16 @@ public final class CopyRowsCodec {
         .setSourceColumn(copy.sourceColumn())
         .setTargetColumn(copy.targetColumn())
         .setIsComputed(copy.isComputed())
+        .setIsDirect(copy.isDirect())
         .setSequence(sequence)
         .build();
   }
 
   public static ColumnCopy decodeColumn(Stored.ColumnCopy stored) {
     return new ColumnCopy(
-        stored.getSourceColumn(), stored.getTargetColumn(), stored.getIsComputed());
+        stored.getSourceColumn(),
+        stored.getTargetColumn(),
+        stored.getIsComputed(),
+        stored.getIsDirect());
   }
 }

@@ -66,6 +66,13 @@ class RestoreColumnLineageTest {
         "|INSERT INTO sales SELECT person FROM people LEFT JOIN orders ON person = customer",
         "|INSERT INTO sales SELECT person FROM people WHERE person IN (SELECT customer FROM orders)",
         "|INSERT INTO sales SELECT code::bigint FROM orders",
+        "|INSERT INTO sales SELECT person FROM people JOIN orders ON abs(person) = abs(customer)",
+        "|INSERT INTO sales SELECT person FROM people JOIN orders ON person IN (customer, id)",
+        "|INSERT INTO sales SELECT person FROM people JOIN orders ON person BETWEEN customer AND customer",
+        "|INSERT INTO sales SELECT person FROM people JOIN orders ON code LIKE concat('0', person)",
+        "|INSERT INTO sales SELECT person FROM people WHERE person = ANY (ARRAY(SELECT customer FROM orders))",
+        "|INSERT INTO sales SELECT 42, id FROM orders WHERE id = 1",
+        "|CREATE TEMP TABLE staged AS SELECT 42 AS a FROM orders WHERE id = 1; INSERT INTO sales TABLE staged",
         "|INSERT INTO sales SELECT CASE code WHEN '042' THEN 42 END FROM orders",
         "|INSERT INTO sales SELECT unnest(array_agg(customer)) FROM orders",
         "|INSERT INTO sales WITH RECURSIVE r (a, b) AS (SELECT NULL::bigint, customer FROM orders UNION SELECT b, NULL FROM r) SELECT a FROM r",
@@ -123,6 +130,44 @@ class RestoreColumnLineageTest {
             + "DROP TABLE orders; ALTER TABLE staged RENAME TO orders; COMMIT; ERASE FROM DOMAIN d WHERE VALUE = 42");
 
     assertRefusal();
+  }
+
+  /** The remaining order refers to 42 in another column. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT a.* FROM orders a LEFT JOIN orders b ON b.customer = a.id WHERE a.customer = 7",
+        "SELECT greatest(id, customer) AS a, coalesce(id, customer) AS b FROM orders WHERE customer = 7",
+        "SELECT id AS customer FROM orders WHERE customer = 7"
+      })
+  void refusesRebuildThatHasErasedKeyOnlyFromOtherColumn(String query) throws IOException {
+    runAroundBackup(
+        "UPDATE orders SET id = 42 WHERE id = 2|" + COPY + formatRebuild(query) + ERASE);
+
+    assertRefusal();
+  }
+
+  @Test
+  void refusesRebuildThatHasEachPartOfCompositeKey() throws IOException {
+    runAroundBackup(
+        "TRUNCATE orders; INSERT INTO orders VALUES (4, 2), (4, 3), (5, 2)|INSERT INTO sales SELECT id * 10 + customer FROM orders;"
+            + formatRebuild("SELECT * FROM orders WHERE id + customer = 7")
+            + ERASE);
+
+    assertRefusal();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void acceptsMemberThatWasRebuiltWithItsKey(boolean hasEarlierSwapOfColumns) throws IOException {
+    String swap = "SELECT id AS customer, customer AS id FROM orders";
+    runAroundBackup(
+        formatRebuild(swap).repeat(hasEarlierSwapOfColumns ? 2 : 0)
+            + "CREATE ERASE DOMAIN d AS bigint; ALTER TABLE orders SET (erase_key = 'customer', erase_domain = 'd')|"
+            + formatRebuild("SELECT *, customer = id AS is_equal FROM orders")
+            + "ERASE FROM DOMAIN d WHERE VALUE = 1");
+
+    assertAcceptance();
   }
 
   /** Order 1 is removed, and so is the unrelated customer 1. */

@@ -9,6 +9,7 @@ final class DomainErasure implements Operation {
   public void addSteps(ScriptBuilder script) {
     TableDesign table = script.pickTable();
     table.isDomainMember = true;
+    script.tables.forEach(other -> declineDomains(script, other, other.name));
     // The domain has the table's name.
     script.addForWharf(
         "CREATE ERASE DOMAIN IF NOT EXISTS %s AS %s"
@@ -28,5 +29,12 @@ final class DomainErasure implements Operation {
     script.add("SELECT * FROM " + copy);
     script.add("DROP TABLE " + copy);
     script.addContentCheck(table);
+  }
+
+  /** Lets the table {@code name}, which has the design {@code table}, get a member's keys. */
+  static void declineDomains(ScriptBuilder script, TableDesign table, String name) {
+    if (!table.isDomainMember && script.tables.stream().anyMatch(other -> other.isDomainMember)) {
+      script.addForWharf("ALTER TABLE %s SET (erase_domain = '')".formatted(name));
+    }
   }
 }

@@ -19,6 +19,7 @@ final class TableSwap implements Operation {
             .withModel(
                 "CREATE TABLE %1$s AS TABLE %2$s%3$s; CALL model.record_copy('%1$s', '%2$s')"
                     .formatted(copy, table.name, table.formatModelSetUp(copy))));
+    DomainErasure.declineDomains(script, table, copy);
     if (table.isDomainMember) {
       script.addForModel("CALL model.repeat_erasures('%s', '%s')".formatted(copy, table.name));
     }

@@ -32,6 +32,8 @@ public final class HeapSizes {
   /** A table's state, and the tree nodes that lead to it. */
   private static final int TABLE_BYTES = 768;
 
+  private static final int REFERENCE_BYTES = 8;
+  private static final int TREE_NODE_BYTES = 56;
   private static final int DIGEST_BYTES = 17;
   private static final int DECODED_DIGEST_BYTES = 36;
   private static final int LOADED_FILE_BYTES = 128;
@@ -205,8 +207,27 @@ public final class HeapSizes {
                   * (edit.addedDigests().size() + edit.removedDigests().size());
           case Change.AddLedgerDigests added ->
               (long) DECODED_DIGEST_BYTES * added.digests().size();
+          case Change.Grant grant -> (long) REFERENCE_BYTES * grant.granteeNames().size();
+          case Change.CreateView create -> create.definition().queryText().length();
+          case Change.ReplaceView replace -> replace.definition().queryText().length();
           default -> 0;
         };
+  }
+
+  /**
+   * Returns the bytes of the privileges and views that {@code commit} allocates in the snapshot.
+   * Comparing those of two snapshots would take time in proportion to the whole catalog.
+   */
+  public static long estimateCatalogAllocation(CommitRecord commit) {
+    long bytes = 0;
+    for (Change change : commit.changes()) {
+      if (change instanceof Change.Grant grant) {
+        bytes += CHANGE_BYTES + (long) TREE_NODE_BYTES * grant.granteeNames().size();
+      } else if (change instanceof Change.CreateView || change instanceof Change.ReplaceView) {
+        bytes += estimateChange(change);
+      }
+    }
+    return bytes;
   }
 
   private static long estimateTableChange(Change.TableChange change) {

@@ -85,7 +85,7 @@ public final class BucketSliceScan implements BatchSource {
   public Reader openReader() {
     SegmentFilter filter = new SegmentFilter(scan);
     return (morselIndex, sink) ->
-        morselIndex == 0 && missingSlices != null
+        (morselIndex == 0 && missingSlices != null)
             ? missingSlices.readSlices(slice -> readChunks(listChunks(slice), filter, sink))
             : readChunks(morsels.get(morselIndex), filter, sink);
   }

@@ -57,6 +57,7 @@ final class LogHistory {
   private Snapshot lastReplayStart;
 
   private long bytesSinceReplayStart;
+  private long catalogBytesSinceReplayStart;
   private long entryBytes;
   private long entryHeapBytes;
   private long appliedBytes;
@@ -86,13 +87,20 @@ final class LogHistory {
         && entries.size() > 1) {
       removeOldestEntry();
     }
+    long catalogBytes =
+        entry.commits().stream().mapToLong(HeapSizes::estimateCatalogAllocation).sum();
     recentSnapshots.add(
-        previous, HeapSizes.estimateUnshared(previous, snapshot, listChangedTables(entry)));
+        previous,
+        catalogBytes + HeapSizes.estimateUnshared(previous, snapshot, listChangedTables(entry)));
+    catalogBytesSinceReplayStart += catalogBytes;
     bytesSinceReplayStart += heapBytes;
     if (bytesSinceReplayStart > maxEntryBytes / REPLAY_STARTS_PER_HISTORY) {
-      replayStarts.add(lastReplayStart, HeapSizes.estimateUnshared(lastReplayStart, snapshot));
+      replayStarts.add(
+          lastReplayStart,
+          catalogBytesSinceReplayStart + HeapSizes.estimateUnshared(lastReplayStart, snapshot));
       lastReplayStart = snapshot;
       bytesSinceReplayStart = 0;
+      catalogBytesSinceReplayStart = 0;
     }
   }
 

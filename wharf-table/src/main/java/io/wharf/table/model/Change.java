@@ -62,7 +62,12 @@ public sealed interface Change {
   /** Grants privileges, or revokes them unless {@code isGranted}. */
   record Grant(
       Securable object, List<String> granteeNames, Set<Privilege> privileges, boolean isGranted)
-      implements AccessChange {}
+      implements AccessChange {
+    /** One statement can repeat its grantees for thousands of objects, and decoding copies them. */
+    public Grant {
+      granteeNames = granteeNames.stream().map(String::intern).toList();
+    }
+  }
 
   /**
    * Sets a comment, or removes it if {@code text} is empty.

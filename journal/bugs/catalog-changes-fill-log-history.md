@@ -1,0 +1,15 @@
+# Large grants filled the log's history, which did not count them
+
+**Found by** `bench overload`. In a run of 30 minutes on 1 GiB heaps, one REVOKE on many columns took 52 s, during which both coordinators were nearly out of heap and refused connections.
+
+**Symptom.** On an idle cluster, each REVOKE on 7,500 columns from 100 roles left 77 MiB on a coordinator, although it changed nothing. Alternating with GRANT, the live heap reached 428 MiB. The history's share is 128 MiB.
+
+**Cause.** Decoding made a string for each pair of object and grantee. `HeapSizes` counted neither those, nor the privileges and views that only older snapshots retain.
+
+**Fix.** Grants share their names. A retained snapshot also weighs what the following commits allocate for privileges and views, since comparing two catalogs would take time in proportion to their size.
+
+**Result.** In the same sequence of 10 statements, both coordinators stay at 150 MiB.
+
+**Left.** Such a statement still takes the commit thread for 1 to 6 s. Whether it can stall a loaded coordinator for longer is unknown.
+
+**Test.** `LogHistoryTest`.

@@ -93,10 +93,13 @@ public final class ColumnSources {
     }
     for (Name name : copiedByTarget.getOrDefault(target.table, List.of())) {
       Edge edge = new Edge(name, target.table);
+      boolean mayHaveLaterCopy = columns.untracedSequence() > startSequence;
       if (target.column.equals(ANY_COLUMN)
-          || columns.untracedSequence() > startSequence
+          || mayHaveLaterCopy
           || !columns.copiesByEdge().containsKey(edge)) {
-        visitor.accept(new Source(name, ANY_COLUMN, target.isComputed, target.isDirect));
+        // An untraced copy before startSequence is only a reason to test the columns.
+        visitor.accept(
+            new Source(name, ANY_COLUMN, target.isComputed, target.isDirect && mayHaveLaterCopy));
       }
       visitCopies(edge, target, keepsEarlierCopies.test(target.table) ? 0 : startSequence, visitor);
     }

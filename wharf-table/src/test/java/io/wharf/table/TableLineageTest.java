@@ -38,10 +38,11 @@ class TableLineageTest {
     Source anyColumn = new Source(source, ColumnSources.ANY_COLUMN, false, true);
     assertThat(reduced.columns().copyCount()).isEqualTo(2);
     assertThat(new ColumnSources(reduced, 3, _ -> true).findSources(dropped, List.of("c0")))
-        .contains(anyColumn);
+        .contains(new Source(source, ColumnSources.ANY_COLUMN, false, false))
+        .doesNotContain(anyColumn);
     assertThat(new ColumnSources(reduced, 3, _ -> true).findSources(live, List.of("c0")))
         .contains(new Source(source, "a", false, true))
-        .doesNotContain(anyColumn);
+        .hasSize(2);
     assertThat(new ColumnSources(reduced, 2, _ -> true).findSources(live, List.of("c0")))
         .contains(anyColumn);
   }

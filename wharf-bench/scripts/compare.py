@@ -74,6 +74,15 @@ def read_status_kib(pid, field):
     return sum(int(line.split()[1]) for line in lines if line.startswith(field))
 
 
+def wait_until_listening(store_process, port):
+    while store_process.poll() is None:
+        with socket.socket() as probe:
+            if probe.connect_ex(("127.0.0.1", port)) == 0:
+                return
+        time.sleep(0.1)
+    raise SystemExit(f"the store server exited with code {store_process.returncode}")
+
+
 def start_cloud_store(options, directory, port):
     """Returns the process of a simulated store with 20 ms reads and 50 ms writes, once it listens."""
     directory.mkdir(parents=True)
@@ -83,12 +92,8 @@ def start_cloud_store(options, directory, port):
         env={**os.environ, "WHARF_JAVA_OPTIONS": "-Xmx4g"},
         stdout=subprocess.DEVNULL,
     )
-    while process.poll() is None:
-        with socket.socket() as probe:
-            if probe.connect_ex(("127.0.0.1", port)) == 0:
-                return process
-        time.sleep(0.1)
-    raise SystemExit(f"the store server exited with code {process.returncode}")
+    wait_until_listening(process, port)
+    return process
 
 
 class Cluster:

@@ -3,6 +3,7 @@ package io.wharf.bench;
 import io.wharf.bench.driver.Dialect;
 import io.wharf.bench.driver.LoadProfile;
 import io.wharf.bench.driver.Session.Endpoints;
+import io.wharf.bench.overload.LargeStatementKind;
 import io.wharf.bench.workload.Dataset;
 import io.wharf.bench.workload.Query.Kind;
 import java.net.URI;
@@ -256,6 +257,19 @@ final class Options {
       names = "--large-rows",
       description = "Rows of the table that large statements read. Default: ${DEFAULT-VALUE}")
   int largeRowCount = 10_000_000;
+
+  @Option(
+      names = "--large-kinds",
+      split = ",",
+      paramLabel = "KIND",
+      description = "The kinds of large statements: ${COMPLETION-CANDIDATES}. Default: all")
+  List<LargeStatementKind> largeKinds = List.of(LargeStatementKind.values());
+
+  @Option(
+      names = "--large-files",
+      paramLabel = "DIR",
+      description = "Holds the files of large statements. All nodes must share it. Default: ${DEFAULT-VALUE}")
+  Path largeFileDirectory = Path.of(System.getProperty("java.io.tmpdir"));
 
   @Option(
       names = "--idle-within",

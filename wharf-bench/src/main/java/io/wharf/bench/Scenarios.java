@@ -78,8 +78,8 @@ final class Scenarios {
           trial.runMixed(options.createProfile(options.readRate, warmUp, warmUp, Optional.empty()));
       report.metrics.put("unloaded_dashboard_p99_ms", unloaded.dashboardP99Millis());
     }
-    OverloadRun run = new OverloadRun(adminSession, options.urls);
-    run.start(options.seed, options.largeSessionCount, options.largeRowCount);
+    OverloadRun run = new OverloadRun(adminSession, options.urls, options.largeFileDirectory);
+    run.start(options.seed, options.largeSessionCount, options.largeRowCount, options.largeKinds);
     try {
       measureMixed(trial, Duration.ZERO);
     } finally {

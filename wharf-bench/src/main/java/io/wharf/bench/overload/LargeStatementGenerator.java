@@ -1,11 +1,8 @@
 package io.wharf.bench.overload;
 
-import static java.util.stream.Collectors.joining;
-
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.IntFunction;
-import java.util.stream.IntStream;
 
 /**
  * Draws valid statements that need much memory, disk or time. Sizes are log-uniform, so that some
@@ -16,48 +13,22 @@ final class LargeStatementGenerator {
   private static final double SIZE_RANGE = 1000;
 
   private final SplittableRandom random;
+  private final List<LargeStatementKind> kinds;
   private final int rowCount;
+  private final int sessionIndex;
 
-  /** What makes a statement large. */
-  enum Kind {
-    WIDE_VALUES,
-    LONG_LIST,
-    LARGE_PLAN,
-    MANY_GROUPS,
-    LARGE_AGGREGATE,
-    LARGE_JOIN,
-    LARGE_WINDOW,
-    LARGE_SORT,
-    LARGE_RESULT,
-    LONG_COMPUTATION,
-    ROLLED_BACK_WRITE,
-    COMMITTED_WRITE,
-    IDLE_CURSOR
-  }
+  record LargeStatement(LargeStatementKind kind, String sql) {}
 
-  record LargeStatement(Kind kind, String sql) {}
-
-  LargeStatementGenerator(SplittableRandom random, int rowCount) {
+  LargeStatementGenerator(SplittableRandom random, List<LargeStatementKind> kinds, int rowCount, int sessionIndex) {
+    this.kinds = kinds;
     this.random = random;
     this.rowCount = rowCount;
+    this.sessionIndex = sessionIndex;
   }
 
-  /** Returns the statements that create the tables, with {@code rowCount} rows in {@code facts}. */
-  static List<String> getSetupStatements(int rowCount) {
-    return List.of(
-        """
-        CREATE TABLE facts AS
-        SELECT i::bigint AS id, i::bigint * 7919 %% 1000003 AS account, date '2026-01-01' + i %% 365 AS sale_date,
-          md5(i::text) AS note, (i %% 1000)::numeric(12,2) AS amount
-        FROM generate_series(1, %d) i
-        """
-            .formatted(rowCount),
-        "CREATE TABLE documents AS SELECT i AS id, i || repeat('lorem ipsum ', 80000) AS body FROM generate_series(1, 10) i",
-        "CREATE TABLE partitioned (id bigint, account bigint, note text) WITH (partitioning = 'account')");
-  }
-
+  /** A statement names its input files as {@code $input}, and its output as {@code $output}. */
   LargeStatement drawStatement() {
-    Kind kind = Kind.values()[random.nextInt(Kind.values().length)];
+    LargeStatementKind kind = kinds.get(random.nextInt(kinds.size()));
     return new LargeStatement(kind, drawSql(kind));
   }
 
@@ -66,7 +37,7 @@ final class LargeStatementGenerator {
     return (int) Math.ceil(max / Math.pow(SIZE_RANGE, random.nextDouble()));
   }
 
-  private String drawSql(Kind kind) {
+  private String drawSql(LargeStatementKind kind) {
     String facts =
         "(SELECT * FROM facts WHERE id <= %d)"
             .formatted(random.nextBoolean() ? rowCount : drawSize(rowCount));
@@ -142,6 +113,51 @@ final class LargeStatementGenerator {
                   "SELECT * FROM facts",
                   "SELECT * FROM facts ORDER BY note",
                   "SELECT * FROM facts a JOIN facts b USING (note)");
+          // Repetition creates automatic views, bucket slices and kept join tables.
+          case REPEATED_QUERY ->
+              drawOneOf(
+                  "SELECT account, sum(amount) FROM facts GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 10",
+                  "SELECT sale_date, count(DISTINCT account) FROM facts WHERE amount < $groups GROUP BY 1",
+                  "SELECT sale_date, sum(amount) FROM facts WHERE amount < $groups GROUP BY 1",
+                  "SELECT a.region, sum(amount) FROM facts JOIN accounts a USING (account) WHERE a.tier < $groups GROUP BY 1");
+          case VIEW_QUERY ->
+              drawOneOf(
+                  "SELECT max(note) FROM layer_%d WHERE id < $groups"
+                      .formatted(random.nextInt(OverloadSchema.VIEW_DEPTH)),
+                  drawList(100, " UNION ALL ", "SELECT count(*) + %d FROM listed_facts"::formatted),
+                  "SELECT count(*), max(total) FROM daily_amounts WHERE amount < $groups");
+          case MATERIALIZED_VIEW ->
+              "DROP MATERIALIZED VIEW IF EXISTS summary_%1$d; CREATE MATERIALIZED VIEW summary_%1$d AS %2$s"
+                  .formatted(
+                      sessionIndex,
+                      drawOneOf(
+                          "SELECT sale_date, account % $groups AS branch, sum(amount) FROM facts GROUP BY 1, 2",
+                          "SELECT account, count(*), max(note) FROM facts GROUP BY 1",
+                          "SELECT id, count(*), max(body) FROM documents GROUP BY 1",
+                          "SELECT * FROM $facts f ORDER BY note LIMIT $groups"));
+          case SYSTEM_TABLE -> drawSystemQuery();
+          case FILE_FUNCTION ->
+              drawOneOf(
+                      "SELECT count(*) FROM $files a JOIN $files b USING (id)",
+                      "SELECT * FROM $files f",
+                      "SELECT count(*) FROM (SELECT DISTINCT * FROM $files f) d",
+                      drawList(200, " UNION ALL ", _ -> "SELECT max(id) FROM $files f"),
+                      "CREATE TEMP TABLE loaded AS SELECT * FROM $files f")
+                  .replace("$files", drawFileFunction());
+          case FILE_EXPORT ->
+              "COPY (%s) TO %s"
+                  .formatted(
+                      drawExportedQuery(),
+                      drawOneOf(
+                          "'$output/rows.csv' (FORMAT csv)",
+                          "'$output/rows.parquet' (FORMAT parquet)",
+                          "'$output/' (FORMAT csv, PARTITION_BY (branch))",
+                          "'$output/' (FORMAT parquet, PARTITION_BY (branch))"));
+          case CLIENT_EXPORT ->
+              "COPY (%s) TO STDOUT (FORMAT %s)"
+                  .formatted(drawExportedQuery(), drawOneOf("csv", "binary", "parquet"));
+          case GRANT -> drawPrivilegeChange();
+          case TEMPORARY_OBJECTS -> drawTemporaryObjects();
         };
     return template
         .replace("$facts", facts)
@@ -211,10 +227,76 @@ final class LargeStatementGenerator {
     };
   }
 
+  private String drawSystemQuery() {
+    String table =
+        drawOneOf(
+            "system.files",
+            "system.privileges",
+            "system.column_privileges",
+            "system.commits",
+            "system.queries",
+            "system.query_history",
+            "system.audit_log",
+            "pg_class",
+            "pg_attribute",
+            "pg_views",
+            "information_schema.columns",
+            "information_schema.table_privileges");
+    return drawOneOf(
+            "SELECT * FROM $table",
+            "SELECT count(*) FROM (SELECT * FROM $table EXCEPT SELECT a.* FROM $table a, $table b) e",
+            drawList(200, " UNION ALL ", _ -> "SELECT count(*) FROM (SELECT DISTINCT * FROM $table) t"))
+        .replace("$table", table);
+  }
+
+  private String drawFileFunction() {
+    return drawOneOf(
+        "read_parquet('$input/facts/')",
+        "read_parquet('$input/partitions/')",
+        "read_parquet('$input/columns.parquet')",
+        "read_parquet('$input/documents.parquet')",
+        "read_csv('$input/facts.csv')",
+        "read_csv('$input/documents.csv')");
+  }
+
+  /** The limits keep an export below about 100 MB of disk. */
+  private String drawExportedQuery() {
+    return drawOneOf(
+        "SELECT *, account %% $groups AS branch FROM facts WHERE id <= %d"
+            .formatted(drawSize(1_000_000)),
+        "SELECT id % $groups AS branch, $wide AS body FROM facts WHERE id <= 100",
+        "SELECT id %% 10 AS branch, %s FROM facts WHERE id <= 10000"
+            .formatted(drawList(1500, ", ", "id + %1$d AS c%1$d"::formatted)));
+  }
+
+  private String drawPrivilegeChange() {
+    String target =
+        drawOneOf(
+            "ALL ON ALL TABLES IN SCHEMA " + OverloadSchema.NAME,
+            "SELECT (%s) ON %s"
+                .formatted(
+                    drawList(OverloadSchema.COLUMN_COUNT, ", ", "c%d"::formatted),
+                    drawList(OverloadSchema.TABLE_COUNT, ", ", "report_%d"::formatted)));
+    return drawOneOf("GRANT %s TO %s", "REVOKE %s FROM %s")
+        .formatted(target, drawList(OverloadSchema.ROLE_COUNT, ", ", OverloadSchema::getRoleName));
+  }
+
+  private String drawTemporaryObjects() {
+    return switch (random.nextInt(4)) {
+      case 0 -> drawList(1000, "; ", "CREATE TEMP TABLE copy_%1$d (LIKE report_1)"::formatted);
+      case 1 ->
+          drawList(1000, "; ", "CREATE TEMP VIEW view_%d AS SELECT * FROM report_1"::formatted);
+      case 2 ->
+          "CREATE TEMP VIEW listed AS SELECT * FROM facts WHERE account IN (%s)"
+              .formatted(drawList(100_000, ", ", Integer::toString));
+      default ->
+          "CREATE TEMP TABLE branches (id bigint, branch bigint) WITH (partitioning = 'branch'); "
+              + "INSERT INTO branches SELECT id, id % $groups FROM facts WHERE id <= 100000";
+    };
+  }
+
   private String drawList(int maxSize, String separator, IntFunction<String> formatElement) {
-    return IntStream.rangeClosed(1, drawSize(maxSize))
-        .mapToObj(formatElement)
-        .collect(joining(separator));
+    return OverloadSchema.formatList(drawSize(maxSize), separator, formatElement);
   }
 
   private String drawOneOf(String... choices) {

@@ -1,7 +1,10 @@
 package io.wharf.bench.overload;
 
-import io.wharf.bench.overload.LargeStatementGenerator.Kind;
 import io.wharf.bench.overload.LargeStatementGenerator.LargeStatement;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
@@ -27,32 +30,41 @@ final class LargeStatementSession {
   private final String url;
   private final SplittableRandom random;
   private final LargeStatementGenerator generator;
+  private final OverloadFiles files;
   private final CountDownLatch stopSignal;
 
   /** Null before the first statement. */
   private volatile @Nullable Execution current;
 
+  private volatile boolean createsViews = true;
+
   private record Execution(LargeStatement statement, Connection connection) {}
 
   LargeStatementSession(
-      String url, SplittableRandom random, int rowCount, CountDownLatch stopSignal) {
+      String url, SplittableRandom random, LargeStatementGenerator generator, OverloadFiles files, CountDownLatch stopSignal) {
+    this.files = files;
     this.url = url;
     this.random = random;
     this.stopSignal = stopSignal;
-    generator = new LargeStatementGenerator(random, rowCount);
+    this.generator = generator;
   }
 
   /**
    * Passes each statement and its error, if any, to {@code recordOutcome} until the stop signal.
    */
   void runStatements(BiConsumer<LargeStatement, Optional<SQLException>> recordOutcome)
-      throws InterruptedException {
+      throws InterruptedException, IOException {
     while (stopSignal.getCount() > 0) {
       // All draws precede the execution, so that the sequence does not depend on outcomes.
       LargeStatement statement = generator.drawStatement();
       boolean isCanceled = random.nextDouble() < CANCEL_PROBABILITY;
       int cancelDelayMillis = generator.drawSize(MAX_CANCEL_DELAY_MILLIS);
       int idleMillis = generator.drawSize(MAX_IDLE_MILLIS);
+      if (statement.kind() == LargeStatementKind.MATERIALIZED_VIEW && !createsViews) {
+        Thread.sleep(100);
+        continue;
+      }
+      Path outputDirectory = files.chooseOutputDirectory();
       try (Connection connection = DriverManager.getConnection(url)) {
         current = new Execution(statement, connection);
         if (isCanceled) {
@@ -60,13 +72,20 @@ final class LargeStatementSession {
                   cancelDelayMillis, TimeUnit.MILLISECONDS, Thread::startVirtualThread)
               .execute(() -> cancelQuery(connection));
         }
-        executeStatement(connection, statement, idleMillis);
+        executeStatement(connection, statement, outputDirectory, idleMillis);
         recordOutcome.accept(statement, Optional.empty());
       } catch (SQLException error) {
         recordOutcome.accept(statement, Optional.of(error));
         Thread.sleep(100);
+      } finally {
+        OverloadFiles.deleteTree(outputDirectory.toFile());
       }
     }
+  }
+
+  /** Makes the session skip its later materialized views. */
+  void stopCreatingViews() {
+    createsViews = false;
   }
 
   void cancelStatement() {
@@ -81,16 +100,23 @@ final class LargeStatementSession {
   }
 
   /** Closing the connection rolls back whatever this does not commit. */
-  private void executeStatement(Connection connection, LargeStatement large, int idleMillis)
-      throws SQLException, InterruptedException {
-    connection.setAutoCommit(large.kind() == Kind.COMMITTED_WRITE);
+  private void executeStatement(Connection connection, LargeStatement large, Path outputDirectory, int idleMillis)
+      throws SQLException, InterruptedException, IOException {
+    connection.setAutoCommit(large.kind().isCommitted());
+    String sql = large.sql().replace("$input", files.getInputDirectory().toString()).replace("$output", outputDirectory.toString());
+    if (large.kind() == LargeStatementKind.FILE_EXPORT) {
+      Files.createDirectories(outputDirectory);
+    } else if (large.kind() == LargeStatementKind.CLIENT_EXPORT) {
+      connection.unwrap(PGConnection.class).getCopyAPI().copyOut(sql, OutputStream.nullOutputStream());
+      return;
+    }
     try (Statement statement = connection.createStatement()) {
       statement.setFetchSize(FETCH_SIZE);
-      if (!statement.execute(large.sql())) {
+      if (!statement.execute(sql)) {
         return;
       }
       try (ResultSet rows = statement.getResultSet()) {
-        if (large.kind() == Kind.IDLE_CURSOR
+        if (large.kind() == LargeStatementKind.IDLE_CURSOR
             && stopSignal.await(idleMillis, TimeUnit.MILLISECONDS)) {
           return;
         }

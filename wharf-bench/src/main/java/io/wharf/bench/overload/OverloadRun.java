@@ -1,7 +1,10 @@
 package io.wharf.bench.overload;
 
+import static io.wharf.bench.overload.OverloadSchema.NAME;
+
 import io.wharf.bench.driver.Session;
 import io.wharf.bench.overload.LargeStatementGenerator.LargeStatement;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
@@ -30,14 +33,14 @@ import java.util.regex.Pattern;
  * Sessions of large statements. Run the load to protect between {@link #start} and {@link #finish}.
  */
 public final class OverloadRun {
-  /** The name of the user, and of its schema. */
-  private static final String NAME = "bench_overload";
-
   /** Lack of resources, a program limit, cancellation, a conflict, or a lock timeout. */
   private static final Pattern CLEAR_SQL_STATES = Pattern.compile("53...|54...|57014|40001|55P03");
 
   private static final String LIVE_NODES =
       "SELECT address || ', started at ' || started_at::text FROM system.nodes WHERE reachable";
+
+  private static final String SESSION_VIEWS =
+      "SELECT name FROM system.materialized_views WHERE schema_name = '%s' AND name LIKE 'summary%%'".formatted(NAME);
 
   /**
    * The CPU check finds work that is not listed as a task. It tolerates sampling delay and
@@ -66,6 +69,7 @@ public final class OverloadRun {
 
   private final Session adminSession;
   private final List<String> userUrls;
+  private final OverloadFiles files;
   private final String password = UUID.randomUUID().toString();
   private final CountDownLatch stopSignal = new CountDownLatch(1);
   private final Map<LargeStatementSession, Future<?>> tasksBySession = new LinkedHashMap<>();
@@ -78,8 +82,9 @@ public final class OverloadRun {
 
   private record IdleCheck(String metricName, String busyCondition, Duration tolerance) {}
 
-  /** {@code adminSession} must be a superuser's. */
-  public OverloadRun(Session adminSession, List<String> urls) {
+  /** {@code adminSession} must be a superuser's, and all nodes must share {@code parentDirectory}. */
+  public OverloadRun(Session adminSession, List<String> urls, Path parentDirectory) {
+    files = new OverloadFiles(parentDirectory.toAbsolutePath().resolve(NAME + "-" + UUID.randomUUID()));
     this.adminSession = adminSession;
     String parameters = "user=%1$s&currentSchema=%1$s&password=%2$s".formatted(NAME, password);
     userUrls =
@@ -90,22 +95,21 @@ public final class OverloadRun {
    * Replaces the user and its tables, the largest with {@code rowCount} rows, and starts the
    * sessions.
    */
-  public void start(long seed, int sessionCount, int rowCount) throws SQLException {
+  public void start(long seed, int sessionCount, int rowCount, List<LargeStatementKind> kinds) throws SQLException {
     dropUser();
     executeStatements(
         adminSession.getConnection(),
-        List.of(
-            "CREATE USER %s PASSWORD '%s'".formatted(NAME, password),
-            "CREATE SCHEMA %1$s AUTHORIZATION %1$s".formatted(NAME)));
+        OverloadSchema.listCreateUserStatements(password, files.directory()));
     try (Connection connection = DriverManager.getConnection(userUrls.getFirst())) {
-      executeStatements(connection, LargeStatementGenerator.getSetupStatements(rowCount));
+      executeStatements(connection, OverloadSchema.listSetupStatements(rowCount, files.getInputDirectory()));
     }
     initialNodes.addAll(queryStrings(LIVE_NODES));
     SplittableRandom random = new SplittableRandom(seed);
     for (int index = 0; index < sessionCount; index++) {
+      SplittableRandom sessionRandom = random.split();
       LargeStatementSession session =
           new LargeStatementSession(
-              userUrls.get(index % userUrls.size()), random.split(), rowCount, stopSignal);
+              userUrls.get(index % userUrls.size()), sessionRandom, new LargeStatementGenerator(sessionRandom, kinds, rowCount, index), files, stopSignal);
       FutureTask<Boolean> task =
           new FutureTask<>(
               () -> {
@@ -151,6 +155,7 @@ public final class OverloadRun {
     } catch (SQLException error) {
       violations.addFirst("the final check of the nodes failed: " + error);
     }
+    OverloadFiles.deleteTree(files.directory().toFile());
     violations.addAll(unclearErrors);
     metrics.putAll(countsByOutcome);
     metrics.put("overload_violations", (long) violations.size());
@@ -158,15 +163,17 @@ public final class OverloadRun {
   }
 
   /**
-   * Compaction of acknowledged writes rightly outlasts a cancellation. It therefore ends first,
+   * The compaction of acknowledged writes and the filling of views rightly outlast a cancellation. They therefore end first,
    * while the sessions still run, so that the idle checks can count every task.
    */
   private void stopCompaction() throws SQLException, InterruptedException {
     setAutoCompaction(false);
+    tasksBySession.keySet().forEach(LargeStatementSession::stopCreatingViews);
     long startNanos = System.nanoTime();
     long busyNanos = startNanos;
     while (System.nanoTime() - busyNanos < MAINTENANCE_QUIET_PERIOD.toNanos()
         && System.nanoTime() - startNanos < MAINTENANCE_TIMEOUT.toNanos()) {
+      dropSessionViews();
       Thread.sleep(POLL_INTERVAL);
       if (!queryStrings("SELECT address FROM system.nodes WHERE system_task_count > 0").isEmpty()) {
         busyNanos = System.nanoTime();
@@ -176,15 +183,24 @@ public final class OverloadRun {
 
   private void setAutoCompaction(boolean isEnabled) throws SQLException {
     for (String table : WRITTEN_TABLES) {
-      String sql = "ALTER TABLE %s SET (auto_compaction = %b)".formatted(table, isEnabled);
-      for (int attemptCount = 1; ; attemptCount++) {
-        try {
-          executeStatements(adminSession.getConnection(), List.of(sql));
-          break;
-        } catch (SQLException error) {
-          if (!"40001".equals(error.getSQLState()) || attemptCount == MAX_ALTER_ATTEMPT_COUNT) {
-            throw error;
-          }
+      executeWithRetries("ALTER TABLE %s SET (auto_compaction = %b)".formatted(table, isEnabled));
+    }
+  }
+
+  private void dropSessionViews() throws SQLException {
+    for (String name : queryStrings(SESSION_VIEWS)) {
+      executeWithRetries("DROP MATERIALIZED VIEW IF EXISTS %s.%s".formatted(NAME, name));
+    }
+  }
+
+  private void executeWithRetries(String sql) throws SQLException {
+    for (int attemptCount = 1; ; attemptCount++) {
+      try {
+        executeStatements(adminSession.getConnection(), List.of(sql));
+        return;
+      } catch (SQLException error) {
+        if (!"40001".equals(error.getSQLState()) || attemptCount == MAX_ALTER_ATTEMPT_COUNT) {
+          throw error;
         }
       }
     }
@@ -247,9 +263,8 @@ public final class OverloadRun {
   }
 
   private void dropUser() throws SQLException {
-    executeStatements(
-        adminSession.getConnection(),
-        List.of("DROP SCHEMA IF EXISTS " + NAME + " CASCADE", "DROP USER IF EXISTS " + NAME));
+    boolean userExists = queryStrings("SELECT rolname FROM pg_roles").contains(NAME);
+    executeStatements(adminSession.getConnection(), OverloadSchema.listDropUserStatements(userExists));
   }
 
   private Set<String> queryStrings(String sql) throws SQLException {

@@ -55,8 +55,7 @@ memory. The slices of such a key now share one match bit for each probe row.
 - A total order is sorted on the coordinator.
 - Key sets are merged and encoded by one thread on each of three hops, which is most of the coordinator's CPU time in TPC-H.
 - [sql-cliffs.md](sql-cliffs.md) has the later changes.
-- One group's state must fit in memory. A join that spills writes both inputs entirely, and
-  its partition buffers are not accounted.
+- One group's state must fit in memory. A join that spills writes both inputs entirely.
 
 ## Window partitions larger than memory
 

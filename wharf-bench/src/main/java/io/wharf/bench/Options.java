@@ -268,7 +268,8 @@ final class Options {
   @Option(
       names = "--large-files",
       paramLabel = "DIR",
-      description = "Holds the files of large statements. All nodes must share it. Default: ${DEFAULT-VALUE}")
+      description =
+          "Holds the files of large statements. All nodes must share it. Default: ${DEFAULT-VALUE}")
   Path largeFileDirectory = Path.of(System.getProperty("java.io.tmpdir"));
 
   @Option(

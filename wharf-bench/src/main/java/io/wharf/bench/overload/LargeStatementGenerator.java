@@ -19,7 +19,8 @@ final class LargeStatementGenerator {
 
   record LargeStatement(LargeStatementKind kind, String sql) {}
 
-  LargeStatementGenerator(SplittableRandom random, List<LargeStatementKind> kinds, int rowCount, int sessionIndex) {
+  LargeStatementGenerator(
+      SplittableRandom random, List<LargeStatementKind> kinds, int rowCount, int sessionIndex) {
     this.kinds = kinds;
     this.random = random;
     this.rowCount = rowCount;
@@ -245,7 +246,8 @@ final class LargeStatementGenerator {
     return drawOneOf(
             "SELECT * FROM $table",
             "SELECT count(*) FROM (SELECT * FROM $table EXCEPT SELECT a.* FROM $table a, $table b) e",
-            drawList(200, " UNION ALL ", _ -> "SELECT count(*) FROM (SELECT DISTINCT * FROM $table) t"))
+            drawList(
+                200, " UNION ALL ", _ -> "SELECT count(*) FROM (SELECT DISTINCT * FROM $table) t"))
         .replace("$table", table);
   }
 

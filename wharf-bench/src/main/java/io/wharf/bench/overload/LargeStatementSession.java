@@ -41,7 +41,11 @@ final class LargeStatementSession {
   private record Execution(LargeStatement statement, Connection connection) {}
 
   LargeStatementSession(
-      String url, SplittableRandom random, LargeStatementGenerator generator, OverloadFiles files, CountDownLatch stopSignal) {
+      String url,
+      SplittableRandom random,
+      LargeStatementGenerator generator,
+      OverloadFiles files,
+      CountDownLatch stopSignal) {
     this.files = files;
     this.url = url;
     this.random = random;
@@ -100,14 +104,22 @@ final class LargeStatementSession {
   }
 
   /** Closing the connection rolls back whatever this does not commit. */
-  private void executeStatement(Connection connection, LargeStatement large, Path outputDirectory, int idleMillis)
+  private void executeStatement(
+      Connection connection, LargeStatement large, Path outputDirectory, int idleMillis)
       throws SQLException, InterruptedException, IOException {
     connection.setAutoCommit(large.kind().isCommitted());
-    String sql = large.sql().replace("$input", files.getInputDirectory().toString()).replace("$output", outputDirectory.toString());
+    String sql =
+        large
+            .sql()
+            .replace("$input", files.getInputDirectory().toString())
+            .replace("$output", outputDirectory.toString());
     if (large.kind() == LargeStatementKind.FILE_EXPORT) {
       Files.createDirectories(outputDirectory);
     } else if (large.kind() == LargeStatementKind.CLIENT_EXPORT) {
-      connection.unwrap(PGConnection.class).getCopyAPI().copyOut(sql, OutputStream.nullOutputStream());
+      connection
+          .unwrap(PGConnection.class)
+          .getCopyAPI()
+          .copyOut(sql, OutputStream.nullOutputStream());
       return;
     }
     try (Statement statement = connection.createStatement()) {

@@ -40,7 +40,8 @@ public final class OverloadRun {
       "SELECT address || ', started at ' || started_at::text FROM system.nodes WHERE reachable";
 
   private static final String SESSION_VIEWS =
-      "SELECT name FROM system.materialized_views WHERE schema_name = '%s' AND name LIKE 'summary%%'".formatted(NAME);
+      "SELECT name FROM system.materialized_views WHERE schema_name = '%s' AND name LIKE 'summary%%'"
+          .formatted(NAME);
 
   /**
    * The CPU check finds work that is not listed as a task. It tolerates sampling delay and
@@ -82,9 +83,12 @@ public final class OverloadRun {
 
   private record IdleCheck(String metricName, String busyCondition, Duration tolerance) {}
 
-  /** {@code adminSession} must be a superuser's, and all nodes must share {@code parentDirectory}. */
+  /**
+   * {@code adminSession} must be a superuser's, and all nodes must share {@code parentDirectory}.
+   */
   public OverloadRun(Session adminSession, List<String> urls, Path parentDirectory) {
-    files = new OverloadFiles(parentDirectory.toAbsolutePath().resolve(NAME + "-" + UUID.randomUUID()));
+    files =
+        new OverloadFiles(parentDirectory.toAbsolutePath().resolve(NAME + "-" + UUID.randomUUID()));
     this.adminSession = adminSession;
     String parameters = "user=%1$s&currentSchema=%1$s&password=%2$s".formatted(NAME, password);
     userUrls =
@@ -95,13 +99,15 @@ public final class OverloadRun {
    * Replaces the user and its tables, the largest with {@code rowCount} rows, and starts the
    * sessions.
    */
-  public void start(long seed, int sessionCount, int rowCount, List<LargeStatementKind> kinds) throws SQLException {
+  public void start(long seed, int sessionCount, int rowCount, List<LargeStatementKind> kinds)
+      throws SQLException {
     dropUser();
     executeStatements(
         adminSession.getConnection(),
         OverloadSchema.listCreateUserStatements(password, files.directory()));
     try (Connection connection = DriverManager.getConnection(userUrls.getFirst())) {
-      executeStatements(connection, OverloadSchema.listSetupStatements(rowCount, files.getInputDirectory()));
+      executeStatements(
+          connection, OverloadSchema.listSetupStatements(rowCount, files.getInputDirectory()));
     }
     initialNodes.addAll(queryStrings(LIVE_NODES));
     SplittableRandom random = new SplittableRandom(seed);
@@ -109,7 +115,11 @@ public final class OverloadRun {
       SplittableRandom sessionRandom = random.split();
       LargeStatementSession session =
           new LargeStatementSession(
-              userUrls.get(index % userUrls.size()), sessionRandom, new LargeStatementGenerator(sessionRandom, kinds, rowCount, index), files, stopSignal);
+              userUrls.get(index % userUrls.size()),
+              sessionRandom,
+              new LargeStatementGenerator(sessionRandom, kinds, rowCount, index),
+              files,
+              stopSignal);
       FutureTask<Boolean> task =
           new FutureTask<>(
               () -> {
@@ -163,8 +173,9 @@ public final class OverloadRun {
   }
 
   /**
-   * The compaction of acknowledged writes and the filling of views rightly outlast a cancellation. They therefore end first,
-   * while the sessions still run, so that the idle checks can count every task.
+   * The compaction of acknowledged writes and the filling of views rightly outlast a cancellation.
+   * They therefore end first, while the sessions still run, so that the idle checks can count every
+   * task.
    */
   private void stopCompaction() throws SQLException, InterruptedException {
     setAutoCompaction(false);
@@ -264,7 +275,8 @@ public final class OverloadRun {
 
   private void dropUser() throws SQLException {
     boolean userExists = queryStrings("SELECT rolname FROM pg_roles").contains(NAME);
-    executeStatements(adminSession.getConnection(), OverloadSchema.listDropUserStatements(userExists));
+    executeStatements(
+        adminSession.getConnection(), OverloadSchema.listDropUserStatements(userExists));
   }
 
   private Set<String> queryStrings(String sql) throws SQLException {

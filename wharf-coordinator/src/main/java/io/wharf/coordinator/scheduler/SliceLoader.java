@@ -1,5 +1,6 @@
 package io.wharf.coordinator.scheduler;
 
+import java.util.stream.Collectors;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
@@ -122,7 +123,11 @@ final class SliceLoader {
   /** Returns false if nothing is to be loaded now. */
   private boolean runNextLoad() {
     TableVersion table = getVersion();
-    Set<Field> fields = layout.demand.getHotFields();
+    // Earlier queries may have read a column under another definition.
+    Set<Field> fields =
+        table.table().getDefinition().fields().stream()
+            .filter(layout.demand.getHotFields()::contains)
+            .collect(Collectors.toUnmodifiableSet());
     NodeSelector nodes = scheduler.getNodes();
     long startNanos = scheduler.getClock().getNanos();
     List<Integer> absentBuckets =

@@ -1,5 +1,7 @@
 package io.wharf.storage;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.wharf.error.SqlState;
@@ -33,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  * {@link #SUCCESS_NAME}, all its files together hold each row exactly once.
  */
 public final class ExportDirectory {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ExportDirectory.class);
   private static final String SUCCESS_NAME = "_SUCCESS";
   private static final String LOCK_NAME = "_wharf-export.lock";
   private static final String STAGING_PREFIX = "_wharf-staging-";
@@ -207,7 +210,10 @@ public final class ExportDirectory {
     } finally {
       if (!keepsFiles) {
         deleteFiles(List.copyOf(publishedNames));
+        Set<String> deletedNames = Set.copyOf(publishedNames);
+        deleteVersions("", deletedNames::contains);
       }
+      deleteVersions(STAGING_PREFIX, _ -> true);
     }
     // Another export is excluded by the lock, a published file or the marker.
     if (isComplete && publishedNames.isEmpty()) {
@@ -216,6 +222,22 @@ public final class ExportDirectory {
     deleteFiles(List.of(LOCK_NAME));
     if (isComplete && !publishedNames.isEmpty()) {
       createSuccessMarker();
+    }
+  }
+
+  /**
+   * A versioned bucket keeps the rows of deleted files. An export must not need the permissions to
+   * remove those, so a failure is only logged.
+   */
+  private void deleteVersions(String namePrefix, Predicate<String> nameFilter) {
+    if (bucket == null) {
+      return;
+    }
+    try {
+      bucket.deleteNoncurrentVersions(
+          prefix + namePrefix, key -> nameFilter.test(key.substring(prefix.length())));
+    } catch (IOException e) {
+      LOGGER.warn("{} may keep noncurrent versions of exported rows: {}", location, e.toString());
     }
   }
 

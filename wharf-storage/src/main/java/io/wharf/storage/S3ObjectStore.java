@@ -1,5 +1,6 @@
 package io.wharf.storage;
 
+import software.amazon.awssdk.services.s3.model.EncodingType;
 import io.wharf.error.CancellationScope;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
@@ -50,6 +51,9 @@ public final class S3ObjectStore implements ObjectStore {
    * body, which a paused process does not send.
    */
   private static final long MIN_EXPECT_BYTES = 64 << 10;
+
+  /** XML cannot represent every key, such as one with a control character. The SDK decodes. */
+  static final EncodingType KEY_ENCODING = EncodingType.URL;
 
   private static final int MAX_CONNECTIONS = 256;
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
@@ -321,6 +325,7 @@ public final class S3ObjectStore implements ObjectStore {
                   request
                       .bucket(bucket)
                       .prefix(keyPrefix + prefix)
+                      .encodingType(KEY_ENCODING)
                       .startAfter(startName.isEmpty() ? null : keyPrefix + startName))
           .contents()
           .stream()
@@ -348,6 +353,7 @@ public final class S3ObjectStore implements ObjectStore {
                       request
                           .bucket(bucket)
                           .prefix(keyPrefix + prefix)
+                          .encodingType(KEY_ENCODING)
                           .delimiter(isRecursive ? null : "/"))
               .contents()) {
         CancellationScope.throwIfCanceled();
@@ -389,7 +395,7 @@ public final class S3ObjectStore implements ObjectStore {
     try {
       for (MultipartUpload upload :
           client
-              .listMultipartUploadsPaginator(request -> request.bucket(bucket).prefix(keyPrefix))
+              .listMultipartUploadsPaginator(request -> request.bucket(bucket).prefix(keyPrefix).encodingType(KEY_ENCODING))
               .uploads()) {
         if (upload.initiated().isBefore(cutoff)
             && OWN_NAME.matcher(upload.key().substring(keyPrefix.length())).matches()) {

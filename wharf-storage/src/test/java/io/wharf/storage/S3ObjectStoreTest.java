@@ -156,6 +156,57 @@ class S3ObjectStoreTest extends ObjectStoreContract {
     }
   }
 
+  private static void createVersionedBucket(S3Client client, String name) {
+    client.createBucket(request -> request.bucket(name));
+    client.putBucketVersioning(
+        request ->
+            request.bucket(name).versioningConfiguration(versioning -> versioning.status("Enabled")));
+  }
+
+  @Test
+  void listsKeysThatXmlCannotRepresent() throws IOException {
+    List<String> names = List.of("a\u0001.csv", "b +%41&é.csv");
+    try (S3Client client = createClient();
+        ExternalFiles files = new ExternalFiles(options)) {
+      createVersionedBucket(client, "unusual");
+      try (ObjectStore bucket = ObjectStores.open(URI.create("s3://unusual/w"), options)) {
+        for (String name : names) {
+          bucket.put(name, List.of(ByteBuffer.allocate(1)));
+          bucket.put(name, List.of(ByteBuffer.allocate(2)));
+        }
+
+        assertThat(bucket.list("")).map(ObjectStore.ObjectInfo::name).isEqualTo(names);
+        assertThat(bucket.listNoncurrentVersions(""))
+            .map(ObjectStore.ObjectInfo::name)
+            .isEqualTo(names);
+        assertThat(files.expand("s3://unusual/w/*.csv"))
+            .map(ExternalFile::location)
+            .isEqualTo(names.stream().map(name -> "s3://unusual/w/" + name).toList());
+      }
+    }
+  }
+
+  @Test
+  void exportLeavesNoNoncurrentVersionOfItsRows() throws IOException {
+    try (S3Client client = createClient();
+        ExternalFiles files = new ExternalFiles(options)) {
+      createVersionedBucket(client, "exports");
+      for (boolean isComplete : List.of(false, true)) {
+        ExportDirectory directory =
+            new ExportFiles(files, URI.create(location))
+                .acquireDirectory("s3://exports/day/", null, UUID.randomUUID());
+        directory.publishFile(
+            new ExportDirectory.StagedFile(directory.stageFile(new byte[5], ".csv"), ""), 0);
+        directory.release(isComplete);
+
+        assertThat(client.listObjectVersions(request -> request.bucket("exports")).versions())
+            .filteredOn(version -> version.size() == 5)
+            .hasSize(isComplete ? 1 : 0)
+            .allMatch(version -> version.isLatest());
+      }
+    }
+  }
+
   private static S3Client createClient() {
     return S3Client.builder()
         .endpointOverride(options.endpoint())

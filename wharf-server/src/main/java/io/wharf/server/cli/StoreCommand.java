@@ -179,8 +179,17 @@ abstract class StoreCommand implements Callable<Integer> {
             address);
       }
       try (ObjectStore store = openExisting(storeUri, s3Options.toS3Options())) {
+        List<LocalDirectoryId> registered = LocalDirectoryId.listRegistered(store);
+        if (keptDirectory.isPresent()
+            && !registered.contains(LocalDirectoryId.of(node, keptDirectory.get()))) {
+          throw WharfException.format(
+              SqlState.UNDEFINED_OBJECT,
+              "no node at %s has registered the directory %s: --keep-directory must repeat the absolute --local-directory of the node that runs there",
+              address,
+              keptDirectory.get());
+        }
         List<LocalDirectoryId> directories =
-            LocalDirectoryId.listRegistered(store).stream()
+            registered.stream()
                 .filter(directory -> directory.address().equals(node))
                 .filter(
                     directory ->

@@ -1,5 +1,6 @@
 package io.wharf.tests.guarantees;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.protocol.cache.LocalDirectoryId;
@@ -40,17 +41,28 @@ class StoreCommandsTest {
   }
 
   @Test
+  void forgetNodeRefusesUnregisteredKeptDirectory() throws IOException {
+    String address = cluster.getAddress("worker-0").toString();
+
+    assertThat(runFailingCommand("forget-node", address, "--keep-directory=/misspelled"))
+        .contains("has registered the directory /misspelled");
+    assertThat(LocalDirectoryId.listRegistered(cluster.store))
+        .anyMatch(registered -> registered.address().toString().equals(address));
+  }
+
+  @Test
   void backupRefusesParentDirectoryOfStore() {
     assertThat(runFailingCommand("backup", "--to=" + directory))
         .contains("the target is not empty");
   }
 
-  private String runFailingCommand(String command, String argument) {
+  private String runFailingCommand(String... arguments) {
+    Stream<String> storeOption = Stream.of("--store=" + directory.resolve("store"));
     StringWriter output = new StringWriter();
     assertThat(
             WharfCommand.createCommandLine()
                 .setErr(new PrintWriter(output))
-                .execute(command, argument, "--store=" + directory.resolve("store")))
+                .execute(Stream.concat(Stream.of(arguments), storeOption).toArray(String[]::new)))
         .isOne();
     return output.toString();
   }

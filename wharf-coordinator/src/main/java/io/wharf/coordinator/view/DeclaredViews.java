@@ -196,7 +196,7 @@ final class DeclaredViews {
     try {
       EvaluationContext.Conventions conventions =
           new EvaluationContext.Conventions(
-              requireNonNull(definition.materializedTimeZone()), DateOrder.MDY);
+              requireNonNull(definition.materializedTimeZone()), DateOrder.UNSPECIFIED);
       return new Plan(
           planner.planView(definition, snapshot, cancellation::throwIfRequested).stream()
               .flatMap(

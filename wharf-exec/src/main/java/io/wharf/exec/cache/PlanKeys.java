@@ -1,11 +1,9 @@
 package io.wharf.exec.cache;
 
-import io.wharf.sql.function.ScalarFunction;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
-import io.wharf.sql.plan.Variable;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
 import java.time.ZoneId;
@@ -51,41 +49,11 @@ public final class PlanKeys {
 
   private static boolean dependsOnStatement(PlanNode node) {
     for (Expression expression : PlanNodes.getExpressions(node)) {
-      if (Expressions.containsMatch(expression, PlanKeys::dependsOnStatement)) {
+      if (Expressions.containsMatch(expression, Expressions::dependsOnStatement)) {
         return true;
       }
     }
     return node instanceof PlanNode.Scan scan && !scan.dynamicFilters().isEmpty();
-  }
-
-  private static boolean dependsOnStatement(Expression expression) {
-    return switch (expression) {
-      case Expression.Call call when call.function() == ScalarFunction.TRY_CAST ->
-          dependsOnStatement(new Expression.Cast(call.arguments().getFirst(), call.type(), true));
-      case Expression.Call call ->
-          call.function().isVolatile()
-              || call.function().readsTransactionTime(call.arguments().size());
-      // The string may be 'now' or 'today'.
-      case Expression.Cast cast ->
-          getScalarType(cast.operand().type()).isString()
-              && switch (getScalarType(cast.type()).kind()) {
-                case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> true;
-                default -> false;
-              };
-      case Variable _,
-          Expression.Constant _,
-          Expression.Parameter _,
-          Expression.Condition _,
-          Expression.Case _,
-          Expression.Coalesce _,
-          Expression.Fail _,
-          Expression.Subquery _ ->
-          false;
-    };
-  }
-
-  private static Type getScalarType(Type type) {
-    return type.isArray() ? type.getElementType() : type;
   }
 
   /** Returns whether {@code root} scans a table, and none that {@code filter} refuses. */

@@ -1,5 +1,11 @@
 package io.wharf.sql.binder;
 
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import java.util.List;
+import java.util.HashSet;
+import java.util.Set;
+import io.wharf.sql.plan.Variable;
 import io.wharf.sql.plan.AggregateCall;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
@@ -36,6 +42,14 @@ final class IncrementalViews {
     if (!(node instanceof PlanNode.Aggregate aggregate) || !joinsOnlyTables(aggregate.input())) {
       return "it is not one aggregation of a table and its inner or left joins with other tables";
     }
+    Set<Variable> usedVariables = new HashSet<>(aggregate.keys());
+    for (AggregateCall call : aggregate.calls()) {
+      usedVariables.addAll(call.arguments());
+      Stream.ofNullable(call.filter()).forEach(usedVariables::add);
+    }
+    if (parsesTime(aggregate.input(), usedVariables)) {
+      return "it casts text to a date or a time, and that text may be 'now' or 'today': use to_date or to_timestamp";
+    }
     return aggregate.calls().stream().allMatch(IncrementalViews::isMaintainable)
         ? null
         : "it has an aggregate other than count, min, max, approx_count_distinct, and sum or avg of exact numbers";
@@ -46,6 +60,36 @@ final class IncrementalViews {
         || (expression instanceof Expression.Call call
             && (call.function().isVolatile()
                 || call.function().readsTransactionTime(call.arguments().size())));
+  }
+
+  /**
+   * Ignores what the optimizer removes: constants, and the outputs of {@code node} that are not
+   * among {@code usedVariables}. Adds the variables that {@code node} reads to those.
+   */
+  private static boolean parsesTime(PlanNode node, Set<Variable> usedVariables) {
+    List<Expression> expressions =
+        node instanceof PlanNode.Project project
+            ? project.assignments().stream()
+                .filter(assignment -> usedVariables.contains(assignment.variable()))
+                .map(assignment -> assignment.expression())
+                .toList()
+            : PlanNodes.getExpressions(node);
+    for (Expression expression : expressions) {
+      if (Expressions.containsMatch(
+          expression,
+          part ->
+              Expressions.dependsOnStatement(part)
+                  && !Expressions.collectVariables(part).isEmpty())) {
+        return true;
+      }
+      usedVariables.addAll(Expressions.collectVariables(expression));
+    }
+    if (node instanceof PlanNode.CteReference reference) {
+      IntStream.range(0, reference.outputs().size())
+          .filter(index -> usedVariables.contains(reference.outputs().get(index)))
+          .forEach(index -> usedVariables.add(reference.plan().outputs().get(index)));
+    }
+    return PlanNodes.getChildren(node).stream().anyMatch(child -> parsesTime(child, usedVariables));
   }
 
   private static boolean isRowOperator(PlanNode node) {

@@ -1,5 +1,6 @@
 package io.wharf.sql.plan;
 
+import io.wharf.sql.function.ScalarFunction;
 import static io.wharf.sql.collection.Lists.mapAll;
 
 import io.wharf.sql.plan.Expression.And;
@@ -116,6 +117,37 @@ public final class Expressions {
       case 1 -> conjuncts.getFirst();
       default -> new And(List.copyOf(conjuncts));
     };
+  }
+
+  /** Returns whether the root of {@code expression} is volatile or may read the time. */
+  public static boolean dependsOnStatement(Expression expression) {
+    return switch (expression) {
+      case Expression.Call call when call.function() == ScalarFunction.TRY_CAST ->
+          dependsOnStatement(new Expression.Cast(call.arguments().getFirst(), call.type(), true));
+      case Expression.Call call ->
+          call.function().isVolatile()
+              || call.function().readsTransactionTime(call.arguments().size());
+      // The string may be 'now' or 'today'.
+      case Expression.Cast cast ->
+          getScalarType(cast.operand().type()).isString()
+              && switch (getScalarType(cast.type()).kind()) {
+                case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> true;
+                default -> false;
+              };
+      case Variable _,
+          Expression.Constant _,
+          Expression.Parameter _,
+          Expression.Condition _,
+          Expression.Case _,
+          Expression.Coalesce _,
+          Expression.Fail _,
+          Expression.Subquery _ ->
+          false;
+    };
+  }
+
+  private static Type getScalarType(Type type) {
+    return type.isArray() ? type.getElementType() : type;
   }
 
   public static List<Type> getTypes(List<? extends Expression> expressions) {

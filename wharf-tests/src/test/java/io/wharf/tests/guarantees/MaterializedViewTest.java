@@ -123,6 +123,35 @@ class MaterializedViewTest extends ViewTestBase {
   }
 
   @Test
+  void isIncrementalUnlessItAggregatesTextThatIsCastToADate() {
+    client.execute(
+        "CREATE TABLE orders AS SELECT 1 AS id, '2026-01-31'::text AS due",
+        "CREATE VIEW typed_orders AS SELECT id, due::date FROM orders");
+    for (String query :
+        List.of(
+            "SELECT due::date, count(*) FROM orders GROUP BY 1",
+            "SELECT max(due) FROM typed_orders",
+            "SELECT count(*) FILTER (WHERE due > '2026-01-01') FROM typed_orders",
+            "WITH w AS (TABLE typed_orders) SELECT count(*) FROM w WHERE due > '2026-01-01'")) {
+      assertThat(client.tryExecute("CREATE MATERIALIZED VIEW v WITH (incremental = true) AS " + query))
+          .as(query)
+          .isEqualTo("0A000");
+    }
+    for (String query :
+        List.of(
+            "SELECT to_date(due, 'YYYY-MM-DD'), count(*) FROM orders GROUP BY 1",
+            "SELECT date_trunc('month', to_timestamp(id)), count(*) FROM orders GROUP BY 1",
+            "SELECT due::date, count(*) FROM orders GROUP BY due",
+            "WITH w AS (TABLE typed_orders) SELECT id, count(*) FROM w GROUP BY 1",
+            "SELECT id + '2026-01-01'::text::date, count(*) FROM orders GROUP BY 1")) {
+      createView("v", query);
+      assertThat(client.query("EXPLAIN " + query)).as(query).contains("covers 1 of 1");
+      client.execute("DROP MATERIALIZED VIEW v");
+    }
+    client.execute("DROP VIEW typed_orders", "DROP TABLE orders");
+  }
+
+  @Test
   void servesCoarserGroupsFiltersOnKeysAndLaterJoins() {
     createEvents("day");
     createView("v", "SELECT site, kind, avg(amount) FROM events WHERE id > 5 GROUP BY 1, 2");

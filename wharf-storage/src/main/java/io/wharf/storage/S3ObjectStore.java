@@ -1,6 +1,5 @@
 package io.wharf.storage;
 
-import software.amazon.awssdk.services.s3.model.EncodingType;
 import io.wharf.error.CancellationScope;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
@@ -31,6 +30,7 @@ import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import software.amazon.awssdk.services.s3.model.EncodingType;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.MultipartUpload;
@@ -395,7 +395,8 @@ public final class S3ObjectStore implements ObjectStore {
     try {
       for (MultipartUpload upload :
           client
-              .listMultipartUploadsPaginator(request -> request.bucket(bucket).prefix(keyPrefix).encodingType(KEY_ENCODING))
+              .listMultipartUploadsPaginator(
+                  request -> request.bucket(bucket).prefix(keyPrefix).encodingType(KEY_ENCODING))
               .uploads()) {
         if (upload.initiated().isBefore(cutoff)
             && OWN_NAME.matcher(upload.key().substring(keyPrefix.length())).matches()) {

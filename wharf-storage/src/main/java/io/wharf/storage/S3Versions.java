@@ -46,7 +46,12 @@ final class S3Versions {
       S3Client client, String bucket, String keyPrefix) {
     return hasVersions(client, bucket)
         ? client
-            .listObjectVersionsPaginator(request -> request.bucket(bucket).prefix(keyPrefix).encodingType(S3ObjectStore.KEY_ENCODING))
+            .listObjectVersionsPaginator(
+                request ->
+                    request
+                        .bucket(bucket)
+                        .prefix(keyPrefix)
+                        .encodingType(S3ObjectStore.KEY_ENCODING))
             .versions()
             .stream()
         : Stream.empty();

@@ -160,7 +160,9 @@ class S3ObjectStoreTest extends ObjectStoreContract {
     client.createBucket(request -> request.bucket(name));
     client.putBucketVersioning(
         request ->
-            request.bucket(name).versioningConfiguration(versioning -> versioning.status("Enabled")));
+            request
+                .bucket(name)
+                .versioningConfiguration(versioning -> versioning.status("Enabled")));
   }
 
   @Test

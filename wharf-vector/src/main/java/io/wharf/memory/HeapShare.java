@@ -48,6 +48,9 @@ public enum HeapShare {
   REJECTED_ROWS(Category.SINGLE_OBJECT, 4),
   MERGED_KEY_SET(Category.SINGLE_OBJECT, 2),
   STORED_KEY_SET(Category.SINGLE_OBJECT, 16),
+
+  /** The estimated sets of distinct values that one task may hold without being able to spill. */
+  DISTINCT_SETS(Category.SINGLE_OBJECT, 8),
   PREFETCHED_CHUNKS(Category.SINGLE_OBJECT, 64, 64L << 20),
 
   /** A backup or a restore has a process of its own. */

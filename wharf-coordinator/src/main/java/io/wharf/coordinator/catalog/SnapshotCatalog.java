@@ -6,6 +6,7 @@ import io.wharf.coordinator.access.LocationGuard;
 import io.wharf.coordinator.progress.StatementProgress;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.memory.HeapShare;
 import io.wharf.schema.Bucketing;
 import io.wharf.schema.CopiedKeys;
 import io.wharf.schema.EraseDomains;
@@ -69,14 +70,18 @@ public final class SnapshotCatalog implements Catalog, Statistics {
   /** Reserves the heap bytes of a difference between two versions, or throws 53200. */
   private final LongConsumer differenceMemory;
 
+  /** The memory limit of the statement's user, or {@link Long#MAX_VALUE}. */
+  private final long quotaBytes;
+
   private record Selection(long tableId, ScanVersion version) {}
 
   public SnapshotCatalog(
       CatalogSources services,
       Snapshot snapshot,
       CatalogLookups lookups,
-      LongConsumer differenceMemory) {
-    this(services, snapshot, lookups, differenceMemory, List.of());
+      LongConsumer differenceMemory,
+      long quotaBytes) {
+    this(services, snapshot, lookups, differenceMemory, quotaBytes, List.of());
   }
 
   private SnapshotCatalog(
@@ -84,7 +89,9 @@ public final class SnapshotCatalog implements Catalog, Statistics {
       Snapshot snapshot,
       CatalogLookups lookups,
       LongConsumer differenceMemory,
+      long quotaBytes,
       List<Change> writtenChanges) {
+    this.quotaBytes = quotaBytes;
     this.differenceMemory = differenceMemory;
     this.lookups = lookups;
     this.writtenChanges = writtenChanges;
@@ -93,13 +100,13 @@ public final class SnapshotCatalog implements Catalog, Statistics {
   }
 
   public SnapshotCatalog withSnapshot(Snapshot newer) {
-    return new SnapshotCatalog(services, newer, lookups, differenceMemory);
+    return new SnapshotCatalog(services, newer, lookups, differenceMemory, quotaBytes);
   }
 
   /** Returns the catalog after the statement's own {@code changes}. */
   public SnapshotCatalog withChanges(List<Change> changes) {
     return new SnapshotCatalog(
-        services, snapshot.overlay(changes), lookups, differenceMemory, changes);
+        services, snapshot.overlay(changes), lookups, differenceMemory, quotaBytes, changes);
   }
 
   @Override
@@ -253,7 +260,7 @@ public final class SnapshotCatalog implements Catalog, Statistics {
     Snapshot past = getPastSnapshot(sequence);
     // The names of a past version never change, so their lookups are not validated.
     return new SnapshotCatalog(
-        services, past, new CatalogLookups(past, List::of), differenceMemory);
+        services, past, new CatalogLookups(past, List::of), differenceMemory, quotaBytes);
   }
 
   @Override
@@ -394,6 +401,11 @@ public final class SnapshotCatalog implements Catalog, Statistics {
         bucketing,
         residualRowCount * getWorkerCount() <= MAX_RESIDUAL_SHARE_COUNT * bucketedRowCount
             && table.listUnbucketedFiles(domains, bucketing).size() <= MAX_RESIDUAL_FILE_COUNT);
+  }
+
+  @Override
+  public long getMaxSetBytes() {
+    return HeapShare.DISTINCT_SETS.computeBytes(Math.min(HeapShare.HEAP_BYTES, quotaBytes));
   }
 
   @Override

@@ -51,7 +51,8 @@ public final class DeclaredViewPlanner implements ViewPlanner {
       ViewDefinition view, Snapshot snapshot, Runnable cancellationCheck) {
     Context context =
         new Context(
-            new SnapshotCatalog(sources, snapshot, new CatalogLookups(snapshot, List::of), _ -> {}),
+            new SnapshotCatalog(
+                sources, snapshot, new CatalogLookups(snapshot, List::of), _ -> {}, Long.MAX_VALUE),
             new EvaluationContext(requireNonNull(view.materializedTimeZone()), DateOrder.MDY, 0),
             Authorizer.of(
                 snapshot.getAccess().getList(Securable.ofView(view)).ownerName(), snapshot));

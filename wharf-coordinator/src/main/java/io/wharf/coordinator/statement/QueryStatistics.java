@@ -92,6 +92,11 @@ final class QueryStatistics implements Statistics {
   }
 
   @Override
+  public long getMaxSetBytes() {
+    return scope.catalog().getMaxSetBytes();
+  }
+
+  @Override
   public long getJoinTableBudget(PlanNode.Scan scan) {
     // Workers cache no join table of uncommitted files.
     return scope.transactions().getTransaction().hasChanges()

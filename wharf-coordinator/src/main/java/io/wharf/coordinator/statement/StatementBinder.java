@@ -8,8 +8,10 @@ import io.wharf.coordinator.progress.StatementProgress;
 import io.wharf.coordinator.scheduler.Cancellation;
 import io.wharf.coordinator.settings.Setting;
 import io.wharf.coordinator.transaction.TransactionController;
+import io.wharf.coordinator.workload.RoleLimits;
 import io.wharf.error.CancellationScope;
 import io.wharf.error.WharfException;
+import io.wharf.protocol.task.MemoryQuota;
 import io.wharf.sql.binder.Binder;
 import io.wharf.sql.binder.BoundStatement;
 import io.wharf.sql.parser.SourceStatement;
@@ -152,11 +154,17 @@ final class StatementBinder {
     DifferenceMemory.Lease differences =
         DifferenceMemory.PROCESS.createLease(cancellation::throwIfRequested);
     session.objects().getStatementMemory().addResultCharge(differences::release);
+    MemoryQuota quota = RoleLimits.findMemoryQuota(session.user().getRole());
     return new BindScope(
         session,
         source,
         startMicroseconds,
-        new SnapshotCatalog(catalogSources, snapshot, lookups, differences::reserveBytes),
+        new SnapshotCatalog(
+            catalogSources,
+            snapshot,
+            lookups,
+            differences::reserveBytes,
+            quota == null ? Long.MAX_VALUE : quota.limitBytes()),
         new AtomicReference<>());
   }
 

@@ -1,18 +1,18 @@
 package io.wharf.sql.binder;
 
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import java.util.List;
-import java.util.HashSet;
-import java.util.Set;
-import io.wharf.sql.plan.Variable;
 import io.wharf.sql.plan.AggregateCall;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
 import io.wharf.sql.plan.ScanVersion;
+import io.wharf.sql.plan.Variable;
 import io.wharf.type.TypeKind;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

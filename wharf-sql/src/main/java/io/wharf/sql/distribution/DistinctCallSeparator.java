@@ -23,11 +23,13 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Gives a partial step to the DISTINCT calls of few groups that have none. Otherwise one task would
- * receive all rows of a group and hold all of its values.
+ * receive all rows of a group and hold all of its values. A count whose sets could not spill is
+ * treated alike.
  *
  * <p>Each DISTINCT argument gets its own copy of the input, which is grouped by that argument
  * first. The other calls share one copy. The results are then united, and combined by their keys.
@@ -40,24 +42,35 @@ final class DistinctCallSeparator {
 
   /** Returns a plan with the outputs of {@code aggregate}, or null if it is best left as it is. */
   static @Nullable PlanNode trySeparate(
-      Aggregate aggregate, OptimizerContext context, DynamicFilterPlanner dynamicFilters) {
-    if (aggregate.calls().stream().noneMatch(DistinctCallSeparator::needsGrouping)
+      Aggregate aggregate,
+      Predicate<Aggregate> hasOversizedSets,
+      OptimizerContext context,
+      DynamicFilterPlanner dynamicFilters) {
+    if (aggregate.calls().stream().noneMatch(call -> needsGrouping(call) || call.isDistinctCount())
         || !FastPath.SEPARATE_DISTINCT_CALLS.admits(
             context.getEstimator().estimateRowCount(aggregate.input()))
         || !DistinctSplitter.hasFewGroups(aggregate, context.getEstimator())) {
       return null;
     }
+    List<AggregateCall> groupedCalls = listGroupedCalls(aggregate, hasOversizedSets);
+    if (groupedCalls.isEmpty()) {
+      return null;
+    }
     FastPath.SEPARATE_DISTINCT_CALLS.recordUse();
     Map<List<Variable>, List<AggregateCall>> callsByInputs = new LinkedHashMap<>();
     for (AggregateCall call : aggregate.calls()) {
-      callsByInputs.computeIfAbsent(listGroupedInputs(call), _ -> new ArrayList<>()).add(call);
+      callsByInputs
+          .computeIfAbsent(
+              groupedCalls.contains(call) ? listGroupedInputs(call) : List.of(),
+              _ -> new ArrayList<>())
+          .add(call);
     }
     List<AggregateCall> plainCalls = callsByInputs.getOrDefault(List.of(), List.of());
     if (callsByInputs.size() == 2
         && !plainCalls.isEmpty()
         && plainCalls.stream().allMatch(Reaggregation::supportsCall)
         && PlanNodes.containsMatch(aggregate.input(), PlanNode.Join.class::isInstance)) {
-      return aggregateInOnePass(aggregate, context);
+      return aggregateInOnePass(aggregate, groupedCalls, context);
     }
     // A copy of a scan would get no dynamic filter, and widen the read set.
     PlanNode input =
@@ -93,13 +106,14 @@ final class DistinctCallSeparator {
   }
 
   /** Computes the other calls for each value of the only DISTINCT argument, and combines those. */
-  private static PlanNode aggregateInOnePass(Aggregate aggregate, OptimizerContext context) {
+  private static PlanNode aggregateInOnePass(
+      Aggregate aggregate, List<AggregateCall> groupedCalls, OptimizerContext context) {
     Set<Variable> innerKeys = new LinkedHashSet<>(aggregate.keys());
     List<AggregateCall> innerCalls = new ArrayList<>();
     List<AggregateCall> outerCalls = new ArrayList<>();
     List<Expression> results = new ArrayList<>(aggregate.keys());
     for (AggregateCall call : aggregate.calls()) {
-      if (needsGrouping(call)) {
+      if (groupedCalls.contains(call)) {
         innerKeys.addAll(listGroupedInputs(call));
         outerCalls.add(removeDistinct(call));
         results.add(call.output());
@@ -122,6 +136,16 @@ final class DistinctCallSeparator {
     return call.withoutDistinct(List.of());
   }
 
+  /** The counts beside a call that needs grouping are judged later, in their own copy. */
+  private static List<AggregateCall> listGroupedCalls(
+      Aggregate aggregate, Predicate<Aggregate> hasOversizedSets) {
+    List<AggregateCall> calls =
+        aggregate.calls().stream().filter(DistinctCallSeparator::needsGrouping).toList();
+    return calls.isEmpty() && hasOversizedSets.test(aggregate)
+        ? aggregate.calls().stream().filter(AggregateCall::isDistinctCount).toList()
+        : calls;
+  }
+
   private static boolean needsGrouping(AggregateCall call) {
     return call.distinct()
         && !call.function().isDecomposable(call.argumentTypes(), true)
@@ -129,9 +153,6 @@ final class DistinctCallSeparator {
   }
 
   private static List<Variable> listGroupedInputs(AggregateCall call) {
-    if (!needsGrouping(call)) {
-      return List.of();
-    }
     return call.filter() == null
         ? call.arguments()
         : concatenate(call.arguments(), List.of(call.filter()));

@@ -46,22 +46,48 @@ final class DistinctSplitter {
   /** Sparse values may agree in any few bits, so their ranges are remainders by a prime. */
   private static final List<Integer> MODULI = List.of(61, 251, 1021);
 
+  private static final int BYTES_PER_HASHED_VALUE = 16;
   private static final int MIN_RANGES_PER_WORKER = 8;
   private static final int MAX_PAIRS_PER_RANGE = 1 << 18;
 
   /** {@code total} is a FINAL step that reads the results of {@code byRange} as its states. */
   record Split(Aggregate byRange, Aggregate total) {}
 
+  /** {@code input} adds {@code range}, a function of the counted value, to the aggregated rows. */
+  record Ranges(PlanNode input, Variable range) {}
+
   private DistinctSplitter() {}
 
   /** Returns null if the sets are small, or if the results of a call cannot be combined. */
   static @Nullable Split trySplit(Aggregate aggregate, OptimizerContext context, int workerCount) {
-    List<Variable> arguments = aggregate.listDistinctCountArguments();
-    if (arguments.size() != 1
-        || !aggregate.calls().stream().allMatch(DistinctSplitter::hasResultAsState)) {
-      return null;
+    Ranges ranges =
+        aggregate.calls().stream().allMatch(DistinctSplitter::hasResultAsState)
+            ? findRanges(aggregate, context, workerCount)
+            : null;
+    return ranges == null ? null : splitByRanges(aggregate, ranges, context);
+  }
+
+  /** Returns the size of all sets of the distinct counts, once they are merged. */
+  static double estimateSetBytes(Aggregate aggregate, CardinalityEstimator estimator) {
+    double byteCount = 0;
+    for (Variable argument : aggregate.listDistinctCountArguments()) {
+      double hashedBytes =
+          BYTES_PER_HASHED_VALUE
+              * estimateGroupCount(
+                  aggregate, concatenate(aggregate.keys(), List.of(argument)), estimator);
+      double bitsetBytes =
+          estimator.estimateRowCount(aggregate) * estimator.estimateValueSpan(argument) / Byte.SIZE;
+      byteCount +=
+          argument.type().isInteger() && bitsetBytes < hashedBytes ? bitsetBytes : hashedBytes;
     }
-    if (!hasFewGroups(aggregate, context.getEstimator())) {
+    return byteCount;
+  }
+
+  /** Returns null unless the aggregation counts one integer, whose sets are large. */
+  static @Nullable Ranges findRanges(
+      Aggregate aggregate, OptimizerContext context, int workerCount) {
+    List<Variable> arguments = aggregate.listDistinctCountArguments();
+    if (arguments.size() != 1 || !hasFewGroups(aggregate, context.getEstimator())) {
       return null;
     }
     Variable argument = arguments.getFirst();
@@ -105,6 +131,10 @@ final class DistinctSplitter {
             concatenate(
                 Plans.assignAll(inputs, inputs),
                 Plans.assignAll(List.of(range), List.of(rangeIndex))));
+    return new Ranges(input, range);
+  }
+
+  private static Split splitByRanges(Aggregate aggregate, Ranges ranges, OptimizerContext context) {
     List<AggregateCall> rangeCalls = new ArrayList<>();
     List<AggregateCall> totalCalls = new ArrayList<>();
     for (AggregateCall call : aggregate.calls()) {
@@ -122,7 +152,10 @@ final class DistinctSplitter {
     }
     Aggregate byRange =
         new Aggregate(
-            input, concatenate(aggregate.keys(), List.of(range)), rangeCalls, Step.SINGLE);
+            ranges.input(),
+            concatenate(aggregate.keys(), List.of(ranges.range())),
+            rangeCalls,
+            Step.SINGLE);
     return new Split(byRange, new Aggregate(byRange, aggregate.keys(), totalCalls, Step.FINAL));
   }
 

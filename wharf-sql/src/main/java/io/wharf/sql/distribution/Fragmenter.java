@@ -67,6 +67,7 @@ final class Fragmenter {
   private final BucketPlanner buckets;
   private final SlicePlanner slices;
   private final int workerCount;
+  private final long maxSetBytes;
   private final boolean hasTarget;
   private final Map<Integer, FragmentGraph.Producer> sharedProducers = new HashMap<>();
 
@@ -78,6 +79,7 @@ final class Fragmenter {
     this.context = context;
     this.graph = graph;
     this.workerCount = Math.max(1, statistics.getWorkerCount());
+    this.maxSetBytes = statistics.getMaxSetBytes();
     this.buckets = new BucketPlanner(context, statistics, graph);
     this.slices = new SlicePlanner(context, statistics, buckets);
     this.hasTarget = targetScanId.isPresent();
@@ -117,7 +119,9 @@ final class Fragmenter {
       case Series _, Project _, Expand _ ->
           appendToAll(distribute(PlanNodes.getChildren(node).getFirst()), node);
       case Aggregate aggregate -> {
-        PlanNode separated = DistinctCallSeparator.trySeparate(aggregate, context, dynamicFilters);
+        PlanNode separated =
+            DistinctCallSeparator.trySeparate(
+                aggregate, this::hasOversizedSets, context, dynamicFilters);
         yield separated != null
             ? distribute(separated)
             : List.of(distributeAggregate(aggregate, distribute(aggregate.input())));
@@ -209,17 +213,32 @@ final class Fragmenter {
       // No join may pair these buckets with those of a table's files, which other workers hold.
       return Branch.ofUnpartitioned(input.append(aggregate).root(), Distribution.SOURCE);
     }
-    DistinctSplitter.Split split =
+    DistinctSplitter.Ranges ranges =
         slices.hasLargeSets(aggregate)
-            ? DistinctSplitter.trySplit(aggregate, context, workerCount)
+            ? DistinctSplitter.findRanges(aggregate, context, workerCount)
             : null;
     return sumCounts(
         aggregate,
         requireNonNull(
             buckets.tryCountDistinctKeys(
                 aggregate,
-                List.of(split == null ? input : input.append(split.byRange().input())),
-                split == null ? List.of() : List.of(split.byRange().keys().getLast()))));
+                List.of(ranges == null ? input : input.append(ranges.input())),
+                ranges == null ? List.of() : List.of(ranges.range()))));
+  }
+
+  /** Returns whether distinct counts would leave one task with more values than it can hold. */
+  private boolean hasOversizedSets(Aggregate aggregate) {
+    if (DistinctSplitter.estimateSetBytes(aggregate, context.getEstimator()) <= maxSetBytes) {
+      return false;
+    }
+    if (slices.canDivide(aggregate)) {
+      return slices.exceedsTaskMemory(aggregate)
+          && DistinctSplitter.findRanges(aggregate, context, workerCount) == null;
+    }
+    List<Branch> inputs = List.of(Branch.ofUnpartitioned(aggregate.input(), Distribution.SOURCE));
+    return DistinctSplitter.trySplit(aggregate, context, workerCount) == null
+        && !(BucketPlanner.countsOneDistinctKey(aggregate)
+            && buckets.findBuckets(inputs, aggregate.listDistinctCountArguments()) != null);
   }
 
   private Branch sumCounts(Aggregate aggregate, BucketPlanner.DistinctCounts counts) {

@@ -69,8 +69,15 @@ final class SlicePlanner {
   boolean hasLargeSets(Aggregate aggregate) {
     List<Variable> columns = concatenate(aggregate.keys(), aggregate.listDistinctCountArguments());
     return estimateGroupCount(aggregate, columns)
-        > (double) FastPath.BUCKET_SLICES.scaleLimit(MAX_UNSPLIT_VALUE_COUNT)
-            * statistics.getWorkerCount();
+            > (double) FastPath.BUCKET_SLICES.scaleLimit(MAX_UNSPLIT_VALUE_COUNT)
+                * statistics.getWorkerCount()
+        || exceedsTaskMemory(aggregate);
+  }
+
+  /** Returns whether the distinct sets of one bucket are too large to be held undivided. */
+  boolean exceedsTaskMemory(Aggregate aggregate) {
+    return DistinctSplitter.estimateSetBytes(aggregate, context.getEstimator())
+        > (double) statistics.getMaxSetBytes() * statistics.getWorkerCount();
   }
 
   private double estimateGroupCount(Aggregate aggregate, List<Variable> keys) {

@@ -1,8 +1,8 @@
 package io.wharf.sql.plan;
 
-import io.wharf.sql.function.ScalarFunction;
 import static io.wharf.sql.collection.Lists.mapAll;
 
+import io.wharf.sql.function.ScalarFunction;
 import io.wharf.sql.plan.Expression.And;
 import io.wharf.sql.plan.Expression.Call;
 import io.wharf.sql.plan.Expression.Case;

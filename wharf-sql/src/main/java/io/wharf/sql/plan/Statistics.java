@@ -42,6 +42,11 @@ public interface Statistics {
 
   int getWorkerCount();
 
+  /** Returns the most bytes that a task should hold in distinct sets that cannot spill. */
+  default long getMaxSetBytes() {
+    return Long.MAX_VALUE;
+  }
+
   /**
    * Returns the most bytes of a join table on the whole table of {@code scan} that the workers
    * should keep for later statements. It is 0 until statements have joined its current rows

@@ -106,6 +106,31 @@ class BucketSliceTest {
   }
 
   @Test
+  void loadsSlicesOfWidenedColumn() {
+    client.execute(
+        "ALTER TABLE t ALTER COLUMN amount TYPE numeric(30, 2)",
+        "UPDATE t SET amount = amount + 1e25");
+    assertSlicedAnswers(client);
+  }
+
+  @Test
+  void dividesSetsThatExceedTheUsersMemory() {
+    client.execute(
+        "INSERT INTO t SELECT id, id::bigint * 400009, id % 8 FROM generate_series(1, 1200000) id",
+        "CREATE USER limited; ALTER USER limited SET wharf.max_memory = '4MB'",
+        "GRANT SELECT ON t TO limited");
+    String query = "SELECT count(DISTINCT customer), sum(amount) FROM t";
+    Concurrency.waitUntil(
+        "the workers have the slices",
+        () -> client.query("EXPLAIN ANALYZE " + query).contains(SLICED_SCAN));
+    SqlClient limited = cluster.connect(0, "user=limited");
+
+    assertThat(client.query("EXPLAIN " + query)).doesNotContain("customer_range");
+    assertThat(limited.query("EXPLAIN " + query)).contains(SLICED_SCAN, "customer_range");
+    assertThat(limited.query(query)).isEqualTo(client.query(query));
+  }
+
+  @Test
   void followsInlineAndStoredChanges() {
     assertSlicedAnswers(client);
     List<String> changes =

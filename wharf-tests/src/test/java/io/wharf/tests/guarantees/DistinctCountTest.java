@@ -3,6 +3,8 @@ package io.wharf.tests.guarantees;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A distinct count that is large enough to be split by ranges of its argument. */
 class DistinctCountTest extends InProcessClusterTest {
@@ -24,6 +26,34 @@ class DistinctCountTest extends InProcessClusterTest {
         .containsExactly(
             "f 3000000 5999995 -111000000 36000006000000",
             "t 3000000 5999995 -110999963 36000000000000");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          count(DISTINCT x), sum(amount) | 1500000 74250000
+          count(DISTINCT x), avg(amount)::real | 1500000 49.5
+          count(DISTINCT shipped_at) | 1500000
+          count(DISTINCT x), count(DISTINCT -x) FILTER (WHERE amount < 50), count(*) | 1500000 750000 1500000
+          """)
+  void spillsSetsThatRangesCannotDivide(String selectList, String expected) {
+    String userName = "user_" + getSchemaName();
+    first.execute(
+        "CREATE TABLE s AS SELECT i * 100003 AS x, (i % 100)::int AS amount,"
+            + " timestamp '2020-01-01' + i * interval '1 second' AS shipped_at"
+            + " FROM generate_series(1::bigint, 1500000) i",
+        "CREATE USER %s; ALTER USER %1$s SET wharf.max_memory = '8MB'".formatted(userName),
+        "GRANT ALL ON SCHEMA %s TO %s; GRANT SELECT ON s TO %2$s"
+            .formatted(getSchemaName(), userName));
+    SqlClient limited =
+        cluster.connect(0, "user=%s&currentSchema=%s".formatted(userName, getSchemaName()));
+
+    assertThat(limited.query("SELECT %s FROM s".formatted(selectList))).isEqualTo(expected);
+    limited.execute(
+        "CREATE TABLE result AS SELECT to_json(q)::text FROM (SELECT %s FROM s) q"
+            .formatted(selectList));
   }
 
   @Test

@@ -133,7 +133,8 @@ class MaterializedViewTest extends ViewTestBase {
             "SELECT max(due) FROM typed_orders",
             "SELECT count(*) FILTER (WHERE due > '2026-01-01') FROM typed_orders",
             "WITH w AS (TABLE typed_orders) SELECT count(*) FROM w WHERE due > '2026-01-01'")) {
-      assertThat(client.tryExecute("CREATE MATERIALIZED VIEW v WITH (incremental = true) AS " + query))
+      assertThat(
+              client.tryExecute("CREATE MATERIALIZED VIEW v WITH (incremental = true) AS " + query))
           .as(query)
           .isEqualTo("0A000");
     }

@@ -1,0 +1,9 @@
+# Some distinct counts failed instead of spilling
+
+- **Found by:** an independent model-run test of the speed changes.
+- **Symptom:** `count(DISTINCT)` failed with 53200 beside `sum` or `avg`, and for a timestamp. Under a small `wharf.max_memory`, a plain one failed once the workers had its bucket slices.
+- **Cause:** one group's set cannot spill, so a plan must divide it. Ranges did so only for one integer argument, beside calls whose states are their results. Over slices, their threshold ignored the memory.
+- **Fix:** the planner compares the estimated sets with an eighth of the heap or of the user's limit. Above that, slices use ranges, now beside any call. Counts that ranges cannot divide are grouped by their argument first, like those of text.
+- **Rejected:** grouping every such count, which would add a scan to dashboards whose sets fit.
+- **Cost:** a second scan for the queries above that limit. The coordinator's heap stands for the workers', and a set that is underestimated eightfold can still fail.
+- **Tests:** `DistinctCountTest.spillsSetsThatRangesCannotDivide`, `BucketSliceTest.dividesSetsThatExceedTheUsersMemory`.

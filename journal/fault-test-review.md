@@ -157,3 +157,51 @@ This is a second model-run reading, of every changed or removed line of an exist
 | `ManyWorkersTest` and `FewBytesTest` are unchanged, on 40 workers | As strict: the files that they aggregate repeatedly are too small for bucket slices, so those queries still shuffle |
 | The history checker is unchanged | Limit: `Mechanism` requires none of the new paths, and the runs in CI have too few workers for slices, range exchanges or the peer cache |
 | All other files only add cases, follow signatures, move shared code or change a comment | No assertion changed |
+
+## The fixes after the work on many workers
+
+This is a second model-run reading, of every changed or removed line of an existing test, checker, simulation or reproduction from f9218009 to 5dbd6f46. No test was run for it.
+No fault test's limits, timing or seeds were loosened. These changes alter what a test requires, or its load:
+
+| Test and change | Verdict |
+|---|---|
+| `ErasedCursorTest`: two cursors that are open across a rebuild and an ERASE get 72000 instead of the remaining rows | **Narrower, as is the promise:** omitting rows by key [returned erased ones](bugs/cursor-misses-erasures-beside-rebuild.md). A rebuild alone must still end no cursor, and ten new sequences must fail |
+| `CatalogValidationTest`: the sample fills an existing table instead of a new one | **Narrower, as is P4:** [a copy into a new table](source-reads.md) no longer conflicts. The same 40001 and rows are required |
+| `RestoreLineageTest`: an accepted restore erases a key that the dropped table lacks | **Narrower, as is the promise:** the former input has the log of [a reload that revived a customer](bugs/restore-misses-renamed-key.md), and is now refused |
+| `RestoreLineageTest`: a refused restore first deletes the customer from the rebuilt table | Corrected: without that, the source still has the row, so nothing is revived |
+| `VersionedStorePurgeTest`: a purge must keep the noncurrent versions of another table's live files, instead of its expired ones | **Narrower, as is the promise:** those [may be rolled-back copies](bugs/versioned-bucket-keeps-rolled-back-copy.md), whose deletion a new case requires |
+| `CatalogLimitsTest`: one owner's excess of dropped tables no longer refuses another owner | **Narrower, as is the bound on memory,** by [one owner's live tables](bugs/temporary-tables-block-other-users.md). That owner, and two owners beyond the limit, must still be refused |
+| `EraseDomainTest`, `KeyCopyTest`: the copies that stay outside a domain have a remainder, a count or `erase_domain = ''` instead of a computed key | Follows [a new refusal](bugs/computed-copy-stays-outside-domain.md), which eleven new cases require. The notices and rows are the same |
+| `DomainErasure`, `TableSwap`: `CombinationTest` sets `erase_domain = ''` on the tables that are no members | Follows that refusal, and allows no further error. Limit: no seed now writes a member's values to an undecided table. The new copy must still join by itself |
+| `ResponsibleRoleTest`: both guesses of a hidden value commit, instead of both getting 40001 | Stricter: the outcome must still not depend on the guess. The target now exists beforehand, so its reads are still validated |
+| `PurgeTest`, `ObstructedPurgeTest`: in three cases, a killed worker gives `residual` instead of 58030 | As strict: the fault is the same, the batch must not be `purged`, and it must complete after the restart. A new case keeps the 58030 |
+| `PurgeTest`, `PurgeProofTest`: two cases fail the eviction through the store, with a new helper of `InProcessCluster`, instead of killing a worker | Corrected: they need a failed attempt, which a lost worker no longer causes. Their assertions are the same |
+| `PurgeTest`: an original is deleted instead of moved. Its search for erased values is now `StoredValues` | Corrected: `purged` beside the moved file was [the bug](bugs/moved-original-counts-as-deleted.md). The search has the same encodings |
+| `BackupTest`: the injected failure also hits the conditional write of entry 0 | As strict: the restore now finishes with that write |
+| `DeadlineOrderTest`: 56957ec4 removes the case that 7b6130c1 had added | Corrected: it required the order that [delayed small aggregations](bugs/aggregate-waits-behind-lookups.md). The file is as before both commits. Only a manual script shows that bug |
+| History checker: `HistoryRun`, `Recorder`, `RecordingSession`, `ListWorkload`, `TransferWorkload`, `DomainWorkload` and `AvailabilityWorkload` record what `CauseChecker` needs | Stricter, with the same statements and rates. `PlantedHistoryTest` has the new cases |
+| History checker: `BucketWorkload` has more buckets beyond eight workers, and `MaintenanceWorkload` reads all pages of a listing | Unchanged up to eight workers, and stricter |
+| History checker: `ContentionWorkload`, `ShardOptions`, `Scenarios` and `HistoryTest` can upload the rewritten file | As strict: without `--upload` nothing changes, and with it the object is rewritten too |
+| Overload: `LargeStatementGenerator`, `LargeStatementSession` and `Options` have 22 kinds instead of 13 | Wider. Each former kind is drawn less often, and a seed gives another sequence. `--large-kinds` selects the former ones |
+| Overload: `OverloadRun` drops the sessions' materialized views before the last cancellation | Limit of that new kind, for [the same reason as compaction](#the-idle-check). The checks and their limits are unchanged |
+| `SimulatedCluster`, `SimulatedTaskService`, `PlanGenerator`, `Row`, `SpooledResultSimulationTest`: a write with returned rows | Stricter: one more invariant and scenario. The former scenario keeps its 400 seeds and required events |
+| `expected.tsv`: 14 expected failures now pass | Stricter. Each new expected failure is a new script, and has a line in the README |
+| `paused_committer_blocks_reads.py` shares `_paused_committer.py` | As strict: the same pause, 50 reads and timeout, and it must now pass |
+| `changed_file_is_not_recognized.py`: the control fails at a refusal | The restoration that the preceding section names |
+
+The other files keep every assertion:
+
+| Change | Files |
+|---|---|
+| New cases, and their helpers | `AccessTest`, `AdoptedColumnsTest`, `BucketSliceTest`, `CompilerWarmUpTest`, `DistinctCountTest`, `ExtendedProtocolTest`, `IcebergTest`, `IdempotencyReplayTest`, `IncrementalMaintenanceTest`, `LargeResultRecoveryTest`, `MaterializedViewTest`, `PurgeDerivedDataTest`, `RewrittenFilesTest`, `RpcNodeTest`, `S3ObjectStoreTest`, `SecondRunTest`, `SequenceRunner`, `SequenceTest`, `SpanningIndexTest`, `StoreCommandsTest`, `TableLineageTest`, `Violation`, `Warehouse`, `implicit-order.sql` |
+| New signatures, and in some also new cases | `CatchUpTest`, `ChangeEncodingTest`, `CommitRouterTest`, `CommitServiceTest`, `ForeignObjectsTest`, `PublicationsTest`, `RemoteAppendTest`, `ReservationTest`, `ReservationWaitersTest`, `SimulatedClient`, `SimulatedCoordinator`, `SurvivingObjectsTest`, `VacuumNoticeTest`, `ValidationTest` |
+| A docstring, or an extracted function | `audit_record_takes_space_of_vacuum.py`, `idle_cursor_blocks_drain.py`, `restore_matches_columns_by_name.py`, `vacuum_needs_free_space.py`, `compare.py` |
+
+These earlier changes had no verdict by name:
+
+| Test and change | Commit | Verdict |
+|---|---|---|
+| `DomainWorkload`: only the refusal beside an older reservation is ignored, and only a purge of `history_orders` counts | aa53e866 | Stricter: it undoes what 930e5329 had loosened |
+| `FileLoad`: Wharf renames the erase key around a load again | aa53e866 | Stricter: it undoes what 68457ce5 had loosened. The model skips both renames, which cancel out, and the random draws are the same |
+| `coordinator_outlives_rollback.py`, `empty_input_not_noticed.py` | eb2f2d6f, f0d802a9 | Only their docstrings changed |
+| `KeepAliveSocketFactory` moves to the benchmark's driver | d3eab8b7 | Only its package changed |

@@ -17,4 +17,4 @@ Now a writer gives way only an hour after the rewrite, so a purge that is rewrit
 Key sets could record their source tables, which changes their stored names and the watermarks that protect them.
 That alone would not spare a transaction. An orphan is known only by its table and start sequence, so the watermark that keeps it from being committed refuses every writer of that table that is as old.
 
-**Test.** `PurgeTest.purgeKeepsRecentCommitsOfDefinitions` `PurgeDerivedDataTest.purgeKeepsCommitsOfDroppedTablesWithoutTheirValues`, `PurgedHistoryTest` and `purge_removes_unrelated_commits.py`. `purge_fails_unrelated_transaction.py` is expected to fail.
+**Test.** `PurgeTest.purgeKeepsRecentCommitsOfDefinitions`, `PurgeDerivedDataTest.purgeKeepsCommitsOfDroppedTablesWithoutTheirValues`, `PurgedHistoryTest` and `purge_removes_unrelated_commits.py`. `purge_fails_unrelated_transaction.py` is expected to fail.

@@ -13,7 +13,7 @@ Its window, LIMIT or `string_agg` saw the rows sorted by their values instead of
 - Every caller first turns streamed orders into keys.
 - An operand that reads an ordered WITH query is computed once, ahead of its expression, because the binder does not have that order's keys.
 
-The tester's generator then still found two causes in `OrderKeys`, which are fixed too. An array lost its order after rows without unique keys, such as a recursion's, so those rows are now numbered.
+That comparison's generator then still found two causes in `OrderKeys`, which are fixed too. An array lost its order after rows without unique keys, such as a recursion's, so those rows are now numbered.
 And the consumer of a window could order the ties of a sort differently from the window, so the window now numbers its rows.
 
 **Cost.** Such an operand can fail for a row that its CASE would have skipped, as operands with nested subqueries already could. The two row numbers were not measured.

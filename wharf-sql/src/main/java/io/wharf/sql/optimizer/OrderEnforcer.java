@@ -39,7 +39,7 @@ final class OrderEnforcer {
               limit.count(),
               limit.offset());
       case Aggregate aggregate
-          when aggregate.calls().stream().anyMatch(OrderEnforcer::observesOrder)
+          when observesOrder(aggregate)
               && !arrivesInOrder(aggregate.input(), aggregate.keys().isEmpty()) -> {
         // A sort can spill, unlike the keys in the state of a group.
         if (aggregate.keys().isEmpty()) {
@@ -55,8 +55,7 @@ final class OrderEnforcer {
             aggregate.step());
       }
       case Window window
-          when window.ordering().isEmpty()
-              && window.calls().stream().anyMatch(OrderEnforcer::observesOrder)
+          when observesOrder(window)
               && !arrivesInOrder(
                   window.input(),
                   window.partitionKeys().isEmpty() && window.tieBreakers().isEmpty()) -> {
@@ -103,6 +102,16 @@ final class OrderEnforcer {
               window, List.of(new SortKey(window.calls().getFirst().output(), false, false)));
       default -> node;
     };
+  }
+
+  /** Returns whether the result of {@code node} depends on the order in which its input arrives. */
+  static boolean observesOrder(PlanNode node) {
+    return node instanceof Limit
+        || (node instanceof Aggregate aggregate
+            && aggregate.calls().stream().anyMatch(OrderEnforcer::observesOrder))
+        || (node instanceof Window window
+            && window.ordering().isEmpty()
+            && window.calls().stream().anyMatch(OrderEnforcer::observesOrder));
   }
 
   private static boolean observesOrder(AggregateCall call) {

@@ -13,6 +13,7 @@ import io.wharf.sql.plan.PlanNode.Aggregate;
 import io.wharf.sql.plan.PlanNode.Limit;
 import io.wharf.sql.plan.PlanNode.Sort;
 import io.wharf.sql.plan.PlanNode.Window;
+import io.wharf.sql.plan.PlanNodes;
 import io.wharf.sql.plan.SortKey;
 import io.wharf.sql.plan.Variable;
 import io.wharf.sql.plan.VariableAllocator;
@@ -48,19 +49,28 @@ public final class TieBreaker {
     OrderKeys.Context context = new OrderKeys.Context(variables, Map.of());
     return isApplicable(plan)
             && Plans.containsPartialExpression(plan)
-            && !readsOrderedCte(plan, context)
+            && !observesCteOrder(plan, context)
         ? new Subquery(subquery.kind(), rewriteInOrder(plan, context), null, subquery.type())
         : null;
   }
 
   /** The order of a WITH query has keys only after {@link CteResolver}. */
-  private static boolean readsOrderedCte(PlanNode root, OrderKeys.Context context) {
+  private static boolean observesCteOrder(PlanNode root, OrderKeys.Context context) {
     return PlanVariables.containsMatch(
         root,
         node ->
-            node instanceof PlanNode.CteReference reference
-                && (reference.plan() instanceof PlanNode.Recursion
-                    || !OrderKeys.derive(reference.plan(), true, context).keys().isEmpty()));
+            OrderEnforcer.observesOrder(node)
+                && hasCteOrder(PlanNodes.getChildren(node).getFirst(), context));
+  }
+
+  private static boolean hasCteOrder(PlanNode node, OrderKeys.Context context) {
+    if (node instanceof PlanNode.CteReference reference
+        && (reference.plan() instanceof PlanNode.Recursion
+            || !OrderKeys.derive(reference.plan(), true, context).keys().isEmpty())) {
+      return true;
+    }
+    return !(node instanceof Sort || node instanceof Aggregate)
+        && PlanNodes.getChildren(node).stream().anyMatch(child -> hasCteOrder(child, context));
   }
 
   static boolean isApplicable(PlanNode root) {

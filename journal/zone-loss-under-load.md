@@ -52,7 +52,7 @@ TCP keepalive was rejected for the old connections, because it does not probe on
 
 **Tests.** `RpcNodeTest.callsRestartedPeerOnNewConnection` and `DegradedClusterTest.stalledOnlyHolderDelaysQueriesByLessThanTwoSeconds`. No test covers stealing or slice loads beside joining workers.
 
-**The target was not met in that run, and these changes have not been measured on many machines.**
+**The target was not met in that run.**
 
 ## Questions for many machines
 
@@ -61,6 +61,8 @@ One machine cannot give 100 workers a core, a disk and a network each. So these 
 1. When a zone loses power during the MERGE, and later returns with empty disks, does any statement on the other coordinators fail, and how slow do the dashboards and the MERGE become?
 2. How long does adopting 2 billion rows take under a unique key, beside the time without one?
 3. Does the history checker pass there with those rows loaded, including its VACUUM and its check for orphans?
+
+The first is answered below. The adoption took [1.3 times as long](bugs/keyed-adoption-reads-grow-quadratically.md), and the checker [failed](bugs/open-purges-saturate-listings.md).
 
 ## The second run on 100 workers
 
@@ -91,3 +93,17 @@ The layout stays in use while the returned workers load their shards, and is rep
 **Not changed.** The returned workers needed 75 s for their shards, because each loads one file at a time. A coordinator that starts during that time does not know that they are cold.
 
 **Tests.** `BucketSliceTest.followsLargeChangesWhileOwnersAreLost` and `SliceLayoutTest`.
+
+## The third run
+
+The same fault ran on the same machines with that change, for 300 s. The latencies are those of the query history on the two other coordinators, because the driver's own include its 60 s timeouts on the lost one.
+
+| One run each | No fault (a3b69ef3) | Second run | Third run | Target |
+|---|--:|--:|--:|--:|
+| MERGE, s | 29.2 | 41.6 | 44.9 | 58 |
+| Worst p99 of 10 s, ms | 567, by the driver | 3,774 | 1,962 | 2,000 |
+| Failed or shed on the other coordinators, apart from retried conflicts | 0 | 0 | 0 | 0 |
+| Answers checked; wrong | Not checked | 13,060; 0 | 15,711; 0 | |
+
+**The third run met the targets, but that of p99 by only 2%.** Its next worst windows had 1.3, 1.2 and 1.1 s. The p99 was 150 ms before the MERGE, and still about 550 ms at the end, 170 s after the return.
+The second run's windows include the analysts' queries, and the third's do not. Its two bad windows came from D7.

@@ -17,7 +17,7 @@ of every run: requests grew with the square of the rows. 5,500 reads a second of
 | A scan in key order reads ahead (`ChunkedKeys`) | 200 million unique keys: from 13,200 to 5,400 reads, and from 61.6 to 39.4 s |
 
 The times are single runs on 4 workers of 2 threads, with the simulated cloud store, on a busy machine. The same files take 4 s without keys.
-The adoption of 2 billion rows has not been repeated.
+On 100 one-core workers at f04ba6bd, the adoption of 2 billion rows then took 193 s with both keys, and 145 s without, in one run each. The run without keys was the first on new processes.
 
 **Failed attempts.** Reading ahead only for long runs of probes changed nothing, because the scan loads a chunk earlier, when it prunes by bounds. A fixed read-ahead
 made a probe of two chunks read dozens, so it now doubles.

@@ -19,6 +19,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a draining node finishes, and what it refuses. */
 class DrainTest {
@@ -88,11 +90,14 @@ class DrainTest {
     assertThat(cluster.drainNode("coordinator-0", Duration.ZERO, Duration.ZERO)).isPositive();
   }
 
-  /** A result of this size cannot move to another worker once the client has some of it. */
-  @Test
-  void keepsWorkersUntilTheClientHasReadTheirRows() throws Exception {
+  /** Without a spool, a result cannot move to another node once the client has some of it. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsWorkersUntilTheClientHasReadTheirUnspooledRows(boolean isSpooled) throws Exception {
     SqlClient client = cluster.connect(0);
     client.execute(
+        "SET wharf.result_spool_limit = " + (isSpooled ? "DEFAULT" : "0"),
+        "DROP TABLE IF EXISTS texts",
         "CREATE TABLE texts AS SELECT i, md5(i::text) AS t FROM generate_series(1, 600000) g(i)");
     client.getConnection().setAutoCommit(false);
     try (Statement statement = client.getConnection().createStatement()) {
@@ -104,8 +109,12 @@ class DrainTest {
               .toList();
       CompletableFuture<Void> allDrains =
           CompletableFuture.allOf(drains.toArray(CompletableFuture<?>[]::new));
-      assertThatThrownBy(() -> allDrains.get(2, TimeUnit.SECONDS))
-          .isInstanceOf(TimeoutException.class);
+      if (isSpooled) {
+        allDrains.get(1, TimeUnit.MINUTES);
+      } else {
+        assertThatThrownBy(() -> allDrains.get(2, TimeUnit.SECONDS))
+            .isInstanceOf(TimeoutException.class);
+      }
       assertThat(cluster.connect(1).queryLong("SELECT count(DISTINCT t) FROM texts"))
           .isEqualTo(600_000);
 

@@ -78,17 +78,20 @@ public record ColumnLineage(
     for (Map.Entry<Edge, Map<ColumnCopy, Long>> entry : copiesByEdge.entrySet()) {
       boolean isSource = entry.getKey().source.equals(table);
       if (isSource != entry.getKey().target.equals(table)) {
-        List<ColumnCopy> renamed =
-            entry.getValue().keySet().stream()
-                .map(
-                    copy ->
+        Map<ColumnCopy, Long> sequences = new HashMap<>(entry.getValue());
+        entry
+            .getValue()
+            .forEach(
+                (copy, copySequence) ->
+                    sequences.merge(
                         new ColumnCopy(
                             isSource ? renamer.apply(copy.sourceColumn()) : copy.sourceColumn(),
                             isSource ? copy.targetColumn() : renamer.apply(copy.targetColumn()),
                             copy.isComputed(),
-                            copy.isDirect()))
-                .toList();
-        next = next.addCopies(entry.getKey(), renamed, sequence);
+                            copy.isDirect()),
+                        copySequence,
+                        Math::max));
+        next = next.putEdge(entry.getKey(), sequences);
       }
     }
     return next;

@@ -274,9 +274,10 @@ final class TableSuccessors {
       Name name = Name.of(member);
       Predicate<String> continuesKey =
           column -> keyColumns.hasUnchangedCopy(table, key, name, column);
-      if (hasOtherSource(key, name, getKeyName(member))
-          || (!continuesKey.test(getKeyName(member))
-              && member.fields().stream().map(Field::name).anyMatch(continuesKey))) {
+      // If it has further sources beside the key, listErasedCopyTargets has them tested.
+      if (!continuesKey.test(getKeyName(member))
+          && (hasOtherSource(key, name, getKeyName(member))
+              || member.fields().stream().map(Field::name).anyMatch(continuesKey))) {
         return true;
       }
       members.add(member);
@@ -288,18 +289,18 @@ final class TableSuccessors {
     // A dropped member's other columns are unknown, so its key must continue an accepted one.
     return graph
         .streamLaterEvents(tracedNames, Kind.MEMBERSHIP)
+        .filter(event -> !keyColumns.hasUnchangedCopy(table, key, event.name(), event.keyName()))
         .anyMatch(
             event ->
                 hasOtherSource(key, event.name(), event.keyName())
-                    || !(keyColumns.hasUnchangedCopy(table, key, event.name(), event.keyName())
-                        || members.stream()
-                            .anyMatch(
-                                member ->
-                                    keyColumns.hasUnchangedCopy(
-                                        member,
-                                        requireNonNull(TableKeys.findEraseKey(member)),
-                                        event.name(),
-                                        event.keyName()))));
+                    || members.stream()
+                        .noneMatch(
+                            member ->
+                                keyColumns.hasUnchangedCopy(
+                                    member,
+                                    requireNonNull(TableKeys.findEraseKey(member)),
+                                    event.name(),
+                                    event.keyName())));
   }
 
   /** Returns whether {@code column} of {@code target} may have other values than {@code key}. */

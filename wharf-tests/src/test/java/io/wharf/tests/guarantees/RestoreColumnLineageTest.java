@@ -170,6 +170,24 @@ class RestoreColumnLineageTest {
     assertAcceptance();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE orders RENAME code TO label|",
+        "|ALTER TABLE orders RENAME code TO label;"
+      })
+  void acceptsRebuiltMemberWhoseKeyTookFormerNameOfOtherColumn(String rename) throws IOException {
+    runAroundBackup(
+        "CREATE ERASE DOMAIN d AS bigint; ALTER TABLE orders SET (erase_key = 'customer', erase_domain = 'd');"
+            + formatRebuild("TABLE orders")
+            + rename
+            + "ALTER TABLE orders RENAME customer TO code;"
+            + formatRebuild("TABLE orders")
+            + "ERASE FROM DOMAIN d WHERE VALUE = 1");
+
+    assertAcceptance();
+  }
+
   /** Order 1 is removed, and so is the unrelated customer 1. */
   @ParameterizedTest
   @ValueSource(

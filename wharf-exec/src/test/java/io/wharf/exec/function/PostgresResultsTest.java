@@ -50,7 +50,7 @@ class PostgresResultsTest {
               (_, method, _) ->
                   switch (method.getName()) {
                     case "getAccessPolicy" -> AccessPolicy.UNRESTRICTED;
-                    case "findPreparedConventions" -> null;
+                    case "findPreparedConventions", "requireViewMemory" -> null;
                     case "getCatalog" -> EMPTY_CATALOG;
                     case "getSearchPath" -> List.of();
                     case "getTemporarySchemaName" -> "pg_temp_1";

@@ -19,6 +19,7 @@ The commit replays the log from each read's snapshot for these sources:
 
 - **The transaction has changed the source** in any way: its rows, its definition, or by TRUNCATE or DROP.
 - **Another statement of the transaction has read the source** for a write. The first version lacked this rule, and [lost rows](bugs/regressions-of-source-reads.md).
+- **Two statements have filled such tables.** Then all their sources count, so that no two copies disagree. A dbt model has one.
 - **The source has had an ERASE,** and some table that the transaction filled is not a member of the source's domain. A member gets the domain's erasures at the commit. A temporary
   table is never one, so an incremental model has this conflict. It cannot be exempt: a purge finds the dropped copies of a table by their commit's sequence, and would miss one that commits after the ERASE.
 
@@ -31,7 +32,7 @@ A change of the source's definition, its TRUNCATE and its watermark conflict as 
 - At the default level, two transactions that each copy one table to a temporary one and then write the other can both commit, as with a SELECT. SERIALIZABLE prevents that.
 - A long copy no longer reserves its source, because it cannot know that a later statement will replace it. So a rebuild beside writers loses its first attempt, and wins its second.
   `CopyHistory` lets a job's later runs on that coordinator reserve at once, although they have new sessions. Reserving in every transaction block was rejected, since dbt runs each model in one.
-  The copy still reserves the source's tombstones if an erasure would abort it.
+  The copy still reserves the source's tombstones if an erasure would abort it. That delays the erasures of keys that it does not read too.
 - REFRESH writes a table that others read, so its reads stay validated. It now always reserves them, and the stream waits for it.
 
 **Test:** `SourceReadTest`.

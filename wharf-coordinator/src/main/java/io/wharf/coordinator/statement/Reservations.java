@@ -75,8 +75,8 @@ final class Reservations {
 
   /**
    * Returns what {@code write} reserves for its {@code reads}. Of the {@link SourceReads}, a first
-   * attempt blocks only the erasures that would make it fail, unless the same copy was validated
-   * last time.
+   * attempt blocks only the DDL and the erasures that would make it fail, unless the same copy was
+   * validated last time.
    */
   static List<ScanRead> selectReservedReads(PlannedWrite write, List<ScanRead> reads) {
     TransactionController transactions = write.scope().transactions();
@@ -96,8 +96,11 @@ final class Reservations {
               .wasValidated(SourceReads.computeCopyKey(source, target))) {
         reserved.add(read);
       }
-      if (sourceIds.add(source.id()) && SourceReads.mayMissErasure(source, target)) {
-        reserved.add(SourceReads.createErasureRead(source));
+      if (sourceIds.add(source.id())) {
+        reserved.add(ScanRead.ofNoRows(source));
+        if (SourceReads.mayMissErasure(source, target)) {
+          reserved.add(SourceReads.createErasureRead(source));
+        }
       }
     }
     return reserved;

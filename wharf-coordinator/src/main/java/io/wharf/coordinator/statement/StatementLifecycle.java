@@ -536,6 +536,10 @@ public final class StatementLifecycle {
       boolean isWrite,
       Function<StatementScope, T> body) {
     Transaction transaction = session.transactions().getTransaction();
+    if (bound.statement() instanceof BoundStatement.CopyTo
+        || (!bound.statement().resultColumns().isEmpty() && !bound.isQueryWithoutUserData())) {
+      transaction.validateErasedSources();
+    }
     binder.recordBinding(bound.scope(), isWrite);
     if (getExecutedStatement(bound) instanceof BoundStatement.Modify modify
         && modify.kind() == BoundStatement.ModifyKind.UPSERT) {

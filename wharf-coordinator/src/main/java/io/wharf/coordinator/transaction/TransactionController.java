@@ -69,6 +69,9 @@ public final class TransactionController {
   private static final int SAVEPOINT_BYTES = 256;
   private static final int MAX_REDO_COUNT = 20;
 
+  /** How long other writers wait for a validation that the leader has given up. */
+  private static final Duration BLOCKING_VALIDATION_TIMEOUT = Duration.ofSeconds(10);
+
   private final CommitService commits;
   private final HistoryWriter history;
   private final MemoryAccount memory;
@@ -110,6 +113,9 @@ public final class TransactionController {
 
   /** The number of conflicts since the session's last commit of a write. */
   private int conflictCount;
+
+  /** Whether a validation since then did not end. A narrow reservation would not prevent that. */
+  private boolean reservesWholeTables;
 
   /** Null unless the last conflict was that of a pinned snapshot, and its retry has not begun. */
   private @Nullable ConflictedReads conflictedReads;
@@ -477,7 +483,16 @@ public final class TransactionController {
    * The overlap with older reservations is only estimated. A retry waits for all writers of a table
    * if it reads the whole table, or if an earlier retry has lost.
    */
-  private void logReservation(Reservation reservation, Cancellation cancellation) {
+  private void logReservation(Reservation requested, Cancellation cancellation) {
+    Reservation reservation =
+        reservesWholeTables
+            ? new Reservation(
+                requested.ownerId(),
+                requested.startSequence(),
+                requested.targetTableIds(),
+                widenReads(requested.reads()),
+                requested.admitsNewRows())
+            : requested;
     Set<Long> contendedTableIds =
         reservation.reads().stream()
             .filter(read -> conflictCount > (read.coversWholeTable() ? 0 : 1))
@@ -692,6 +707,7 @@ public final class TransactionController {
     } catch (WharfException e) {
       if (e.getSqlState() == SqlState.SERIALIZATION_FAILURE) {
         conflictCount = earlierConflictCount + 1;
+        reservesWholeTables = SlowValidation.isRefusal(e);
         // A user who can write no permanent table must block no writer.
         if (request != null && firstFingerprint != null && getTransaction().hasDurableWrite()) {
           conflictedReads =
@@ -716,18 +732,24 @@ public final class TransactionController {
         throw e;
       }
     }
-    Snapshot known = commits.getLastKnownSnapshot();
     reserveReads(
         request.snapshotSequence(),
         request.listChangedTableIds(),
-        request.reads().stream()
-            .map(ScanRead::tableId)
-            .distinct()
-            .flatMap(tableId -> Stream.ofNullable(known.findTable(tableId)))
-            .map(table -> ScanRead.ofWholeTable(table.getDefinition()))
-            .toList(),
+        widenReads(request.reads()),
         false,
         cancellation);
+    long deadlineNanos = System.nanoTime() + BLOCKING_VALIDATION_TIMEOUT.toNanos();
+    getTransaction()
+        .setCancellationCheck(
+            () -> {
+              cancellation.throwIfRequested();
+              if (System.nanoTime() - deadlineNanos > 0) {
+                throw SlowValidation.createRefusal(
+                    request.summary().id(),
+                    "has blocked other writers for %d s"
+                        .formatted(BLOCKING_VALIDATION_TIMEOUT.toSeconds()));
+              }
+            });
     Snapshot newest = commits.getLastKnownSnapshot();
     CommitRequest validated =
         callValidation(
@@ -739,8 +761,20 @@ public final class TransactionController {
     return committer.commit(validated, keyed, getSettings(), cancellation);
   }
 
+  /** Returns a read of the whole of each committed table of {@code reads}. */
+  private List<ScanRead> widenReads(List<ScanRead> reads) {
+    Snapshot known = commits.getLastKnownSnapshot();
+    return reads.stream()
+        .map(ScanRead::tableId)
+        .distinct()
+        .flatMap(tableId -> Stream.ofNullable(known.findTable(tableId)))
+        .map(table -> ScanRead.ofWholeTable(table.getDefinition()))
+        .toList();
+  }
+
   private void forgetConflicts() {
     conflictCount = 0;
+    reservesWholeTables = false;
     conflictedReads = null;
   }
 

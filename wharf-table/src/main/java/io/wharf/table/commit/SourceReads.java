@@ -35,8 +35,7 @@ public final class SourceReads {
   /** By the id of each source, the snapshot of its first read. */
   private final Map<Long, Long> firstSequences = new HashMap<>();
 
-  /** The sources that several statements have copied. */
-  private final Set<Long> repeatedIds = new HashSet<>();
+  private int statementCount;
 
   /** The tables of the transaction's other reads, which are always validated. */
   private final Set<Long> otherReadIds = new HashSet<>();
@@ -92,14 +91,13 @@ public final class SourceReads {
   /** Adds one statement's {@code reads} in {@code base}, and returns the sources that are new. */
   List<TableDefinition> addReads(List<ScanRead> reads, TableDefinition target, Snapshot base) {
     reads.forEach(read -> addTo(readsBySequence, base.getSequence(), read));
+    statementCount += reads.isEmpty() ? 0 : 1;
     List<TableDefinition> newSources = new ArrayList<>();
     for (long sourceId : reads.stream().map(ScanRead::tableId).distinct().toList()) {
       TableDefinition source = Objects.requireNonNull(findDefinition(sourceId, base));
       sourceIdsByCopyKey.put(computeCopyKey(source, target), sourceId);
       if (firstSequences.putIfAbsent(sourceId, base.getSequence()) == null) {
         newSources.add(source);
-      } else {
-        repeatedIds.add(sourceId);
       }
     }
     return newSources;
@@ -119,20 +117,18 @@ public final class SourceReads {
   }
 
   /**
-   * Returns the tables whose reads are validated even without an erasure. If two statements saw
-   * different rows of one source, one could delete rows that the other has not copied.
+   * Returns the tables whose reads are validated even without an erasure. Only one statement may
+   * have an earlier snapshot than the commit, so that no two copies disagree.
    */
   private Set<Long> collectDependencies(List<Change> changes, Snapshot base) {
     Set<Long> tableIds = new HashSet<>(otherReadIds);
-    boolean changesSharedTable = false;
     for (Change change : changes) {
       if (change instanceof Change.TableChange own && isShared(own.tableId(), base)) {
         tableIds.add(own.tableId());
-        changesSharedTable = true;
       }
     }
-    if (changesSharedTable) {
-      tableIds.addAll(repeatedIds);
+    if (statementCount > 1) {
+      tableIds.addAll(firstSequences.keySet());
     }
     return tableIds;
   }

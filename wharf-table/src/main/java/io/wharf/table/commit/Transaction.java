@@ -210,8 +210,8 @@ public final class Transaction {
   }
 
   /**
-   * Validates the transaction up to {@code newest} on the caller's thread, without a timeout. No
-   * statement may follow, because this also moves a pinned snapshot.
+   * Validates the transaction up to {@code newest} on the caller's thread. No statement may follow,
+   * because this also moves a pinned snapshot.
    */
   public void validateBeforeCommit(Snapshot newest) {
     rebase(getBase(), newest);
@@ -425,6 +425,15 @@ public final class Transaction {
   public void validateErasedSources(LongPredicate isSource, Snapshot newest) {
     List<ScanRead> _ =
         validateReads(sourceReads.selectErasedReads(isSource, newest), newest.getSequence());
+  }
+
+  /**
+   * Does so for all sources and the current snapshot, before a statement may show a copy's rows.
+   */
+  public void validateErasedSources() {
+    if (validatesReads && !sourceReads.isEmpty()) {
+      validateErasedSources(_ -> true, getBase());
+    }
   }
 
   /** Validates each read from its sequence up to {@code endSequence}, and returns all of them. */

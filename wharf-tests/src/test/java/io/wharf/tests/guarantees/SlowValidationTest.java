@@ -8,8 +8,10 @@ import io.wharf.table.commit.CommitRequest;
 import io.wharf.table.model.Change;
 import java.time.Duration;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -32,15 +34,15 @@ class SlowValidationTest extends InProcessClusterTest {
     AtomicInteger blockedCount = new AtomicInteger();
     cluster.setInterceptor(
         call -> {
-          if (call.nodeName().startsWith("coordinator")
-              && Set.of("get", "readRange").contains(call.methodName())
-              && call.objectName().endsWith(".parquet")) {
-            if (readNames.add(call.objectName())
-                && blockedCount.get() == 0
-                && !second.tryExecute(INSERT).equals(SUCCESS)
-                && blockedCount.incrementAndGet() == 1
-                && hasConflict) {
-              insertConflictingRow();
+          if (isValidationRead(call)) {
+            synchronized (readNames) {
+              if (readNames.add(call.objectName())
+                  && blockedCount.get() == 0
+                  && !second.tryExecute(INSERT).equals(SUCCESS)
+                  && blockedCount.incrementAndGet() == 1
+                  && hasConflict) {
+                insertConflictingRow();
+              }
             }
             Thread.sleep(READ_DELAY);
           }
@@ -52,6 +54,46 @@ class SlowValidationTest extends InProcessClusterTest {
     cluster.removeInterceptor();
     assertThat(blockedCount).as("inserts that met the reservation").hasPositiveValue();
     assertDurableResult("SELECT sum(v) FROM t", expectedSum);
+  }
+
+  @Test
+  void validationThatBlocksWritersTooLongFailsAndItsRetryReservesTheTable() {
+    String update = "UPDATE t SET v = 1 WHERE id = 2";
+    createTable(3);
+    first.execute("BEGIN", update);
+    second.execute("SET lock_timeout = 1", INSERT);
+    Set<String> readNames = ConcurrentHashMap.newKeySet();
+    CompletableFuture<Void> commitEnd = new CompletableFuture<>();
+    cluster.setInterceptor(
+        call -> {
+          if (isValidationRead(call)) {
+            synchronized (readNames) {
+              if (readNames.add(call.objectName())) {
+                String _ = second.tryExecute(INSERT);
+              }
+            }
+            Thread.sleep(READ_DELAY);
+            if (!cluster.getCommits().getLastKnownSnapshot().getReservations().isEmpty()) {
+              commitEnd.join();
+            }
+          }
+          return call.action().call();
+        });
+
+    String sqlState = first.tryExecute("COMMIT");
+    cluster.removeInterceptor();
+    commitEnd.complete(null);
+
+    assertThat(sqlState).isEqualTo("40001");
+    first.execute("BEGIN", "SET LOCAL wharf.reservation_idle_timeout = '1min'", update);
+    assertThat(second.tryExecute(INSERT)).isEqualTo("55P03");
+    first.execute("COMMIT");
+  }
+
+  private static boolean isValidationRead(InProcessCluster.StoreCall call) {
+    return call.nodeName().startsWith("coordinator")
+        && Set.of("get", "readRange").contains(call.methodName())
+        && call.objectName().endsWith(".parquet");
   }
 
   private void insertConflictingRow() {

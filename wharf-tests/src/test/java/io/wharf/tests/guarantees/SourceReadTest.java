@@ -111,6 +111,31 @@ class SourceReadTest extends InProcessClusterTest {
   }
 
   @Test
+  void copiesOfOneTransactionAgree() {
+    assertThat(
+            runBeside(
+                "CREATE TABLE a AS TABLE t",
+                WRITE + "; INSERT INTO model VALUES (1, 1)",
+                "CREATE TABLE b AS TABLE model"))
+        .isEqualTo("00000 40001");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "TABLE next, 40001",
+    "COPY next TO STDOUT, 40001",
+    "DELETE FROM next RETURNING id, 40001",
+    "SELECT count(*) FROM pg_class, 00000"
+  })
+  void transactionCannotShowItsCopyAfterAnErasure(String statement, String sqlState) {
+    joinDomain("t");
+    first.execute("BEGIN", "CREATE TABLE next AS TABLE t");
+    second.execute(formatDomainErasure(2));
+
+    assertThat(first.tryExecute(statement)).isEqualTo(sqlState);
+  }
+
+  @Test
   void rebuildIgnoresWritesOfRowsBeforeItHasReadThem() {
     assertThat(
             runBeside(
@@ -229,13 +254,14 @@ class SourceReadTest extends InProcessClusterTest {
   }
 
   @Test
-  void longCopyBlocksOnlyTheErasuresThatWouldAbortIt() {
+  void longCopyBlocksOnlyTheStatementsThatWouldAbortIt() {
     enlargeSource();
     first.execute("ALTER TABLE t SET (erase_key = 'id')");
 
     first.execute("BEGIN", KEEP_RESERVATION, "CREATE TABLE next AS SELECT sum(v) FROM t");
     assertThat(second.tryExecute(WRITE)).isEqualTo(SUCCESS);
     assertThat(second.tryExecute("ERASE FROM t WHERE id = 2")).isEqualTo("55P03");
+    assertThat(second.tryExecute("ALTER TABLE t ADD w integer")).isEqualTo("55P03");
     assertThat(first.tryExecute("COMMIT")).isEqualTo(SUCCESS);
     assertThat(first.query("SELECT * FROM next")).isEqualTo("0");
   }

@@ -1,0 +1,9 @@
+# Two needless conflicts remain
+
+- **Found by:** independent model-run tests of the fixes of conflicts and of access control.
+- **State:** not fixed. Each gives 40001, and loses nothing. A retry on the same connection wins.
+
+| Symptom | Cause | What was tried | Script |
+|---|---|---|---|
+| The first run on each coordinator of a long job that copies a table and then changes it gets 40001 beside writers. A regression | [The copy does not reserve its source](../source-reads.md#what-it-costs), because it looks like a dbt model until a later statement | Later runs reserve. Reserving at once would stop a stream during every long model | `first_long_rebuild_does_not_reserve.py` |
+| Under a policy with `pg_has_role`, a correlated subquery or one of over 512 rows, writers of different rows conflict unless their condition is on the unique key. A regression | A read set cannot hold such a policy, and the condition alone [would reveal hidden values](conflict-reveals-hidden-value.md) | [Small uncorrelated subqueries](policies-cause-needless-conflicts.md) are now evaluated. The others would need a query during validation | `correlated_policy_makes_all_writes_conflict.py` |

@@ -13,4 +13,4 @@
 **Left.** With 7 days or fewer, a table that was dropped just before the ERASE has its history beyond the deadline. A fix must break one promise: destroy another owner's history, or report `purged` beside a table that may hold the rows.
 The [column lineage](../column-lineage.md) does not help, because an unrecorded copy through a client looks like an unrelated table.
 
-**Test.** `DroppedCopyTest.rewriteLeavesTimeForDroppedTablesOfOtherOwners` checks the schedule. No test runs through the 7 days.
+**Test.** `DroppedCopyTest.rewriteLeavesTimeForDroppedTablesOfOtherOwners` checks the schedule. No test runs through the 7 days. `foreign_dropped_table_delays_purge.py` is expected to fail.

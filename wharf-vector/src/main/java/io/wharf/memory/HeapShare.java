@@ -24,13 +24,16 @@ public enum HeapShare {
   DELETED_POSITIONS(Category.EXPENDABLE_CACHE, 16, 256L << 20),
   IDEMPOTENCY_KEYS(Category.EXPENDABLE_CACHE, 10),
   SYNTAX_TREES(Category.EXPENDABLE_CACHE, 16),
-  VIEW_SEGMENTS(Category.CACHE, 8),
+  VIEW_SEGMENTS(Category.EXPENDABLE_CACHE, 8),
+
+  /** The part of {@link #VIEW_SEGMENTS} that stays when the heap is full, for the small views. */
+  RETAINED_VIEW_SEGMENTS(Category.CACHE, 32),
   VIEW_DELTAS(Category.CACHE, 16),
   FILE_DIRECTORY(Category.CACHE, 12),
   SENT_FILES(Category.EXPENDABLE_CACHE, 32),
 
   /** The pages of the files whose bucket slices other workers are fetching. */
-  DIVIDED_FILES(Category.CACHE, 32),
+  DIVIDED_FILES(Category.EXPENDABLE_CACHE, 32),
   CLIENTS(Category.STATEMENTS, 4),
   PIPELINED_MESSAGES(Category.STATEMENTS, 16),
   LONG_PLANS(Category.STATEMENTS, 4),

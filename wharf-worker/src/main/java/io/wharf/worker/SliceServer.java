@@ -131,6 +131,11 @@ final class SliceServer implements ManagedCache {
     }
   }
 
+  /** Keeps only the files that are still being divided. */
+  synchronized void removeDividedFiles() {
+    dividedFiles.values().removeIf(file -> file.pagesByBucket.isDone());
+  }
+
   /** A query fetches rows only after a fault or an eviction, which affect few buckets. */
   private List<byte[]> readRows(FetchSlices request, FetchSlices.Part part) {
     Key key =

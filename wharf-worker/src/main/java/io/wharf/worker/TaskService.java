@@ -159,6 +159,7 @@ public final class TaskService implements AutoCloseable {
     SliceServer sliceServer =
         new SliceServer(rpc, SystemClock.INSTANCE, scanService, fileDirectory, this::runSliceJob);
     caches.registerTaskCache(sliceServer);
+    HeapGuard.addCache(sliceServer, SliceServer::removeDividedFiles);
     rpc.register(
         FetchSlices.class, request -> caches.callTask(() -> sliceServer.readSlices(request)));
     TaskRelay relay = new TaskRelay(rpc, SystemClock.INSTANCE, this::tryMergeOutputs);

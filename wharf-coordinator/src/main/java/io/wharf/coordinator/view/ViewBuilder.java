@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.memory.HeapGuard;
+import io.wharf.memory.HeapShare;
 import io.wharf.exec.morsel.Priority;
 import io.wharf.exec.result.GroupStates;
 import io.wharf.protocol.view.ViewMessages;
@@ -90,6 +92,9 @@ final class ViewBuilder {
    * the automatic ones, but none waits for another owner's.
    */
   void fillViews() {
+    if (HeapGuard.isUnderPressure()) {
+      return;
+    }
     Map<String, List<View>> viewsByOwner = new LinkedHashMap<>();
     for (View view : registry.listViews()) {
       Role owner = view.owner;
@@ -175,9 +180,18 @@ final class ViewBuilder {
    */
   synchronized void evictExcessSegments() {
     uncheckedBytes.set(0);
-    long excessBytes = getRetainedBytes() - maxBytes;
+    evictSegments(maxBytes, Comparator.comparing(View::isDeclared));
+  }
+
+  /** Removes segments of the largest views of any kind, because the heap is nearly full. */
+  synchronized void shrinkSegments() {
+    evictSegments(HeapShare.RETAINED_VIEW_SEGMENTS.getBytes(), (_, _) -> 0);
+  }
+
+  private void evictSegments(long limitBytes, Comparator<View> priority) {
+    long excessBytes = getRetainedBytes() - limitBytes;
     if (excessBytes > 0) {
-      for (View view : listByEvictionOrder()) {
+      for (View view : listByEvictionOrder(priority)) {
         for (Iterator<Segment> segments = view.segments.values().iterator();
             excessBytes > 0 && segments.hasNext(); ) {
           Segment segment = segments.next();
@@ -225,18 +239,19 @@ final class ViewBuilder {
   }
 
   private void evictAutomaticView(View needy) {
-    listByEvictionOrder().stream()
+    listByEvictionOrder(Comparator.comparing(View::isDeclared)).stream()
         .filter(view -> needy.isDeclared() && !view.isDeclared())
         .findFirst()
         .ifPresent(advisor::rejectView);
   }
 
-  private List<View> listByEvictionOrder() {
+  /** Returns the views by {@code priority}, and then the largest first. */
+  private List<View> listByEvictionOrder(Comparator<View> priority) {
     Map<View, Long> sizes = new LinkedHashMap<>();
     registry.listViews().forEach(view -> sizes.put(view, view.getRetainedBytes()));
     return sizes.keySet().stream()
         .sorted(
-            Comparator.comparing(View::isDeclared)
+            priority
                 .thenComparing(view -> -requireNonNull(sizes.get(view))))
         .toList();
   }

@@ -2,7 +2,7 @@ package io.wharf.coordinator.statement;
 
 import io.wharf.coordinator.access.LocationGuard;
 import io.wharf.coordinator.client.MemoryAccount;
-import io.wharf.error.CancellationScope;
+import io.wharf.sql.plan.PlanningCancellation;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.exec.copy.CopyOptions;
@@ -51,7 +51,7 @@ final class FileFunctions {
                 byteCount -> {
                   // An account waits only while it holds nothing.
                   memory.close();
-                  memory.awaitBytes(byteCount, CancellationScope::throwIfCanceled);
+                  memory.awaitBytes(byteCount, PlanningCancellation::checkCancellation);
                 });
       }
       Optional.ofNullable(schema.notice()).ifPresent(scope::sendNotice);

@@ -19,6 +19,7 @@ import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
+import io.wharf.sql.plan.PlanningCancellation;
 import io.wharf.table.Snapshot;
 import io.wharf.table.commit.Transaction;
 import io.wharf.type.Type;
@@ -100,7 +101,7 @@ final class StatementBinder {
           session
               .objects()
               .getViewMemory()
-              .callBinder(() -> Binder.bind(source.statement(), parameterTypes, scope));
+              .callBinder(() -> PlanningCancellation.callWithCheck(cancellation::throwIfRequested, () -> Binder.bind(source.statement(), parameterTypes, scope)));
       StatementProgress.publishBinding();
       return new Bound(scope, bound);
     } catch (WharfException e) {

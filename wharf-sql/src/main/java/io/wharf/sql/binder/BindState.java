@@ -8,6 +8,7 @@ import io.wharf.sql.collection.Lists;
 import io.wharf.sql.plan.AggregateCall;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.PlanningCancellation;
 import io.wharf.sql.plan.Variable;
 import io.wharf.sql.plan.VariableAllocator;
 import io.wharf.sql.resolution.CastContext;
@@ -161,6 +162,7 @@ final class BindState {
   }
 
   Variable allocateVariable(String name, Type type) {
+    PlanningCancellation.pollCancellation();
     addExpandedLength(CHARACTERS_PER_VARIABLE);
     return variables.allocate(name, type);
   }
@@ -262,6 +264,7 @@ final class BindState {
 
   /** Counts FROM entries, including those that views and common tables expand to. */
   void addRelations(int count) {
+    PlanningCancellation.checkCancellation();
     relationCount += count;
     if (relationCount > MAX_RELATION_COUNT) {
       throw WharfException.format(

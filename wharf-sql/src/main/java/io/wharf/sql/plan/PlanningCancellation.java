@@ -3,7 +3,7 @@ package io.wharf.sql.plan;
 import java.util.function.Supplier;
 
 /**
- * Lets the traversals and the constant folding of one statement's planning end at its cancellation.
+ * Lets the traversals and the constant folding of one statement's binding and planning end at its cancellation.
  * Unlike a {@link io.wharf.error.CancellationScope}, it interrupts no store call, whose result
  * other statements may share.
  */

@@ -38,6 +38,19 @@ class FileFunctionTest extends ExternalFileTestBase {
         .isEqualTo(ROWS);
   }
 
+  /** Without the timeout, binding would sample the file 500 times, and then report the table. */
+  @Test
+  void timeoutEndsTheSamplingOfFiles() throws IOException {
+    Files.writeString(directory.resolve("a.csv"), "id,name\n" + "1,Oslo\n".repeat(200_000));
+    String branches = "SELECT id FROM read_csv('$/a.csv') UNION ALL ".repeat(500);
+
+    assertThatThrownBy(
+            () ->
+                client.execute(
+                    "SET LOCAL statement_timeout = '100ms'; " + resolve(branches) + "SELECT id FROM absent"))
+        .hasMessageContaining("statement timeout");
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',

@@ -161,7 +161,7 @@ The reviews and independent tests that the entries mention were run by models.
 - [mutations](mutations.md): which deliberate mistakes the tests detect.
 - [fault-test-review](fault-test-review.md): whether changes weakened the fault tests.
 - [test-run-time](test-run-time.md): the time of a test run.
-- [soak](soak.md): one hour under load.
+- [soak](soak.md): hours under load.
 - [baseline](baseline.md): the first measured version.
 - [final-measurements](final-measurements.md): the runs behind the performance pages, including the failed ones.
 - [format-5-cost](format-5-cost.md): what the fixes of log format 5 cost the main job.

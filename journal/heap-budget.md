@@ -27,7 +27,25 @@ A worker's pools total 30%, so the budget never binds there. No share was lowere
 - **Charging Parquet decoders.** Their estimates can exceed the heap, which would starve the operators of the same task. The measured heap still governs them.
 - **A hard bound for nested charges.** A statement expands views while it holds the memory of its text. If that could wait, two statements would deadlock until the timeout.
 
+## A second pass
+
+The 30 minutes of [`bench overload` with the new kinds](overload.md#views-catalogs-files-and-grants) ended no node, and neither did 100 sessions of one kind. `HeapGuard` covers what allocates in small steps, or belongs to a task.
+Exits came from another method: take one object that nothing counts, make it as large as its own limit allows, and run 24 to 200 such statements at once.
+
+| Object | Result |
+|---|---|
+| [Fetched bucket slices](bugs/slice-fetches-fill-heap.md) | Ended all workers. Fixed |
+| [Task replies](bugs/task-replies-fill-heap.md) | Ended the coordinator. Fixed |
+| [The columns and constants of plans](bugs/wide-plans-fill-heap.md) | Ended the coordinator. Fixed |
+| [Bundles of wide files](bugs/wide-bundles-fill-heap.md) | One query ended a worker and the coordinator. Fixed |
+| [Grants in the log's history](bugs/catalog-changes-fill-log-history.md) | Three times their share. Fixed |
+| Writers of 500 columns into 200 partitions, 24 at once on 512 MiB | No exit in 20 s, once the bundles were fixed |
+| The peer object cache, `SentFiles`, file listings, exports to one S3 object | Bounded, by reading the code. Not run |
+
+The shares that never yield added up to 1.07 heaps below 4 GiB. `HeapGuard` now also evicts the divided files, and the largest views down to a quarter of their share. That leaves 0.95, and `HeapBudgetTest` checks every heap from 256 MiB.
+The file directory keeps its limit, because concurrent tasks would each fetch a copy of what it had dropped.
+
 ## What remains
 
-The budget is no proof. Caches, decoders, pipelined messages, prefetched manifests, definitions and file lists are outside it, and only `HeapGuard` sees their sum.
-Below 4 GiB, the shares that never yield add up to 1.07 heaps. No run has filled several shares at once, so the gain of the common limit is shown only by unit tests.
+The budget is no proof. Caches, decoders, pipelined messages, prefetched manifests, definitions and file lists have limits of their own, and only `HeapGuard` sees their sum. A packed dimension is limited while it is built, but not reserved.
+No run has filled several shares at once, so the gain of the common limit is shown only by unit tests, and no test checks which views the guard evicts.

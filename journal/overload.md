@@ -56,3 +56,13 @@ The loads differ too much to rank the limits. 32 was chosen so that 50 writers o
 would otherwise block the writers of other rows for a whole MERGE.
 
 A 30-minute run of 626e7024 failed the idle check: the canceled tasks had ended after 1.2 s, and a maintenance task ran until 2.4 s. [The review](fault-test-review.md#the-idle-check) explains why.
+
+## Views, catalogs, files and grants
+
+The generator now also draws repeated aggregations, views, materialized views, system tables, file functions, exports, grants and temporary objects. The filling of a view outlasts a cancellation as compaction does, so the sessions' views are dropped before the idle check.
+
+One run of 30 minutes had 100 sessions, 2 coordinators and 2 workers of 1 GiB, on 8 cores that other work shared, at load averages of 40 to 200. It preceded [the second pass over the budget](heap-budget.md#a-second-pass).
+**No node exited**, no dashboard query failed, and none of 83,228 answers was wrong. Of 12,465 large statements, 145 failed with 53200. Dashboard p50 was 16 ms and p99 1.7 s. The run still **failed** two checks:
+
+- [One REVOKE](bugs/catalog-changes-fill-log-history.md) stalled commits for 52 s. Meanwhile 405 large statements got 57P03, and 15 writes lost their outcome and were resolved.
+- The workers were idle 3.8 s after the last cancellation, and the limit is 2 s.

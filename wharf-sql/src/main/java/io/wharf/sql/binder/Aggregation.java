@@ -140,6 +140,7 @@ final class Aggregation {
     List<Variable> inputSources = projection.defineAll(inputs);
     List<Variable> columns = state.copyVariables(Lists.concatenate(keySources, inputSources));
     columns.add(state.allocateVariable("grouping_set", Type.INTEGER));
+    state.addExpressions(groupingSets.size() * columns.size());
     List<List<Expression>> projections = new ArrayList<>();
     List<List<Expression>> nullRows = new ArrayList<>();
     for (List<Expression> set : groupingSets) {

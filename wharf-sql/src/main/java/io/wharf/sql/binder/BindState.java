@@ -8,6 +8,7 @@ import io.wharf.sql.collection.Lists;
 import io.wharf.sql.plan.AggregateCall;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.PlanNodes;
 import io.wharf.sql.plan.PlanningCancellation;
 import io.wharf.sql.plan.Variable;
 import io.wharf.sql.plan.VariableAllocator;
@@ -16,6 +17,7 @@ import io.wharf.sql.resolution.Coercions;
 import io.wharf.text.TextCodec;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,13 +32,18 @@ final class BindState {
   /** Planning takes as much memory for a variable as for this many characters of a view. */
   private static final int CHARACTERS_PER_VARIABLE = 6;
 
+  private static final int CHARACTERS_PER_EXPRESSION = 2;
+
+  /** The optimizer evaluates a larger WITH query once, however often it is used. */
+  private static final int MAX_INLINED_NODE_COUNT = 16;
+
   private final BindContext context;
   private final ParameterTypes parameters;
   private final RelationResolver relations;
   private final AccessChecker access;
   private final boolean executes;
   private final VariableAllocator variables = new VariableAllocator(0);
-  private final SharedOperands sharedOperands = new SharedOperands(variables);
+  private final SharedOperands sharedOperands = new SharedOperands(variables, this::addExpressions);
   private final CatalogColumns catalogColumns = new CatalogColumns();
   private final Map<AggregateCall, Query.SetOperation> setOperationsByCount = new HashMap<>();
   private int nextScanId;
@@ -113,9 +120,29 @@ final class BindState {
     addExpandedLength(namespace.columns().size());
   }
 
+  /** Accounts for {@code count} expressions that the text does not spell out. */
+  void addExpressions(int count) {
+    addExpandedLength((long) CHARACTERS_PER_EXPRESSION * count);
+  }
+
+  /** Accounts for the copy of a WITH query's {@code plan}, if it is small enough to be inlined. */
+  void addInlinedPlan(PlanNode plan) {
+    List<PlanNode> nodes = new ArrayList<>(List.of(plan));
+    long columnCount = 0;
+    for (int index = 0; index < nodes.size() && nodes.size() <= MAX_INLINED_NODE_COUNT; index++) {
+      PlanNode node = nodes.get(index);
+      columnCount += node.outputs().size();
+      nodes.addAll(
+          node instanceof PlanNode.CteReference reference
+              ? List.of(reference.plan())
+              : PlanNodes.getChildren(node));
+    }
+    addExpandedLength(nodes.size() <= MAX_INLINED_NODE_COUNT ? CHARACTERS_PER_VARIABLE * columnCount : 0);
+  }
+
   /** A short name can stand for a long view or a wide table, so the text alone bounds no plan. */
-  private void addExpandedLength(int length) {
-    viewTextLength = Math.clamp((long) viewTextLength + length, 0, Integer.MAX_VALUE);
+  private void addExpandedLength(long length) {
+    viewTextLength = Math.clamp(viewTextLength + length, 0, Integer.MAX_VALUE);
     viewMemoryCheck.accept(viewTextLength);
   }
 

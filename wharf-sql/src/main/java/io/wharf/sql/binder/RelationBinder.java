@@ -189,6 +189,7 @@ final class RelationBinder {
           .withPosition(name.position());
     }
     state.addRelations(table.relationCount());
+    state.addInlinedPlan(table.plan());
     List<Variable> outputs = state.copyVariables(table.plan().outputs());
     return new BoundQuery(
         new PlanNode.CteReference(table.cteId(), table.plan(), outputs),

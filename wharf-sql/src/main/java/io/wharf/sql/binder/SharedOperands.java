@@ -20,6 +20,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntConsumer;
 import java.util.function.UnaryOperator;
 
 /**
@@ -31,10 +32,13 @@ final class SharedOperands {
   private static final int MAX_REPEATED_NODE_COUNT = 1_000_000;
 
   private final VariableAllocator variables;
+  private final IntConsumer nodeListener;
   private final Map<Variable, Expression> definitions = new HashMap<>();
   private long repeatedNodeCount;
 
-  SharedOperands(VariableAllocator variables) {
+  /** {@code nodeListener} gets each number of repeated nodes. */
+  SharedOperands(VariableAllocator variables, IntConsumer nodeListener) {
+    this.nodeListener = nodeListener;
     this.variables = variables;
   }
 
@@ -96,6 +100,7 @@ final class SharedOperands {
           "repeated operands of BETWEEN, CASE, NULLIF and catalog functions expand to more than %d expressions",
           MAX_REPEATED_NODE_COUNT);
     }
+    nodeListener.accept(count);
   }
 
   /** Returns the columns of a subquery that may produce at most one row. */

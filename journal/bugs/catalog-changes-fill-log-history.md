@@ -12,4 +12,4 @@
 
 **Left.** Such a statement still takes the commit thread for 1 to 6 s. Whether it can stall a loaded coordinator for longer is unknown.
 
-**Test.** `LogHistoryTest`.
+**Test.** `LogHistoryTest`. `manual/large_revoke_stalls_commits.py` shows the delay, and fails.

@@ -12,4 +12,4 @@
 
 **Limit.** A series is still produced whole if it descends, is not of integers, or reaches the sort through an exchange or the build side of a join.
 
-**Test.** The series with a LIMIT in `implicit-order.sql`, and the script.
+**Test.** The series with a LIMIT in `implicit-order.sql`, and the script. `limit_sorts_descending_series.py` is expected to fail.

@@ -8,7 +8,7 @@
 **Cause.** A plan's memory was taken to follow the text of the statement and its views. But a table's name stands for all of its columns until they are pruned, and folding makes constants of any size.
 
 **Fix.** Whatever binding or folding expands is charged. Each variable counts as 6 characters of a view, and each column of a FROM entry or join as one, so such statements wait for the plan memory of views.
-So do the copies of small WITH queries, the rows of grouping sets, and the operands that `NULLIF` and the like repeat.
+So do the copies of small WITH queries, the rows of grouping sets, and the operands that `NULLIF` and the like repeat. Of these three, only a CUBE of 12 keys with 1,000 sums was shown to end the coordinator.
 A folded value is charged to the statement, less its operands, so that a chain of concatenations counts once.
 
 **Failed attempt.** A refusal inside the evaluator became a `Fail` expression, like any error of folding. Planning went on, and the statements outlasted a timeout of 15 s by a minute.

@@ -8,8 +8,11 @@ from harness import IS_CONTROL, Cluster, expect_equal, run_case
 UNION = " UNION ALL ".join(["TABLE wide"] * 45)
 JOINS = " ".join(f"JOIN wide w{index} USING (c0)" for index in range(30))
 CONSTANTS = ", ".join(f"repeat('{index}', 500000)" for index in range(50))
+SUMS = ", ".join(f"sum(c{index})" for index in range(250))
+KEYS = ", ".join(f"c{index}" for index in range(12))
 # Each query, and the SQLSTATEs with which it may be refused.
 QUERIES = [(f"SELECT count(*) FROM ({UNION}) u", set()), (f"SELECT count(*) FROM wide {JOINS}", set()),
+           (f"SELECT {SUMS} FROM wide GROUP BY CUBE ({KEYS}) LIMIT 1", {"53200"}),
            (f"SELECT count(*) FROM wide WHERE c0::text IN ({CONSTANTS})", {"53200"})]
 
 

@@ -55,10 +55,10 @@ final class HeapBudgetTest {
     for (long heapBytes = 256L << 20; heapBytes <= 256L << 30; heapBytes *= 2) {
       long metadataBytes = sumShares(Category.METADATA, heapBytes);
       assertThat(metadataBytes).as("metadata in %d", heapBytes).isLessThan(heapBytes / 100 * 60);
-        // A coordinator's column cache has 20% of the heap, and shrinks to a third of that.
-        assertThat(metadataBytes + sumShares(Category.CACHE, heapBytes) + heapBytes / 15)
-            .as("metadata and caches in %d", heapBytes)
-            .isLessThan(heapBytes);
+      // A coordinator's column cache has 20% of the heap, and shrinks to a third of that.
+      assertThat(metadataBytes + sumShares(Category.CACHE, heapBytes) + heapBytes / 15)
+          .as("metadata and caches in %d", heapBytes)
+          .isLessThan(heapBytes);
     }
   }
 

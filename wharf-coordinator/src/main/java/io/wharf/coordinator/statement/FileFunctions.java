@@ -2,7 +2,6 @@ package io.wharf.coordinator.statement;
 
 import io.wharf.coordinator.access.LocationGuard;
 import io.wharf.coordinator.client.MemoryAccount;
-import io.wharf.sql.plan.PlanningCancellation;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.exec.copy.CopyOptions;
@@ -11,6 +10,7 @@ import io.wharf.protocol.task.FileImport;
 import io.wharf.schema.Field;
 import io.wharf.sql.binder.Catalog;
 import io.wharf.sql.binder.ResultColumn;
+import io.wharf.sql.plan.PlanningCancellation;
 import io.wharf.storage.ExternalFiles;
 import java.util.ArrayList;
 import java.util.HashMap;

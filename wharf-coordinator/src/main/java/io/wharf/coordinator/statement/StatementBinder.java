@@ -101,7 +101,11 @@ final class StatementBinder {
           session
               .objects()
               .getViewMemory()
-              .callBinder(() -> PlanningCancellation.callWithCheck(cancellation::throwIfRequested, () -> Binder.bind(source.statement(), parameterTypes, scope)));
+              .callBinder(
+                  () ->
+                      PlanningCancellation.callWithCheck(
+                          cancellation::throwIfRequested,
+                          () -> Binder.bind(source.statement(), parameterTypes, scope)));
       StatementProgress.publishBinding();
       return new Bound(scope, bound);
     } catch (WharfException e) {

@@ -4,10 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
-import io.wharf.memory.HeapGuard;
-import io.wharf.memory.HeapShare;
 import io.wharf.exec.morsel.Priority;
 import io.wharf.exec.result.GroupStates;
+import io.wharf.memory.HeapGuard;
+import io.wharf.memory.HeapShare;
 import io.wharf.protocol.view.ViewMessages;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.sql.plan.PlanNode;
@@ -250,9 +250,7 @@ final class ViewBuilder {
     Map<View, Long> sizes = new LinkedHashMap<>();
     registry.listViews().forEach(view -> sizes.put(view, view.getRetainedBytes()));
     return sizes.keySet().stream()
-        .sorted(
-            priority
-                .thenComparing(view -> -requireNonNull(sizes.get(view))))
+        .sorted(priority.thenComparing(view -> -requireNonNull(sizes.get(view))))
         .toList();
   }
 

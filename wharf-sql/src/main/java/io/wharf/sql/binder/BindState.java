@@ -137,7 +137,8 @@ final class BindState {
               ? List.of(reference.plan())
               : PlanNodes.getChildren(node));
     }
-    addExpandedLength(nodes.size() <= MAX_INLINED_NODE_COUNT ? CHARACTERS_PER_VARIABLE * columnCount : 0);
+    addExpandedLength(
+        nodes.size() <= MAX_INLINED_NODE_COUNT ? CHARACTERS_PER_VARIABLE * columnCount : 0);
   }
 
   /** A short name can stand for a long view or a wide table, so the text alone bounds no plan. */

@@ -3,9 +3,9 @@ package io.wharf.sql.plan;
 import java.util.function.Supplier;
 
 /**
- * Lets the traversals and the constant folding of one statement's binding and planning end at its cancellation.
- * Unlike a {@link io.wharf.error.CancellationScope}, it interrupts no store call, whose result
- * other statements may share.
+ * Lets the traversals and the constant folding of one statement's binding and planning end at its
+ * cancellation. Unlike a {@link io.wharf.error.CancellationScope}, it interrupts no store call,
+ * whose result other statements may share.
  */
 public final class PlanningCancellation {
   private static final int POLLS_PER_CHECK = 256;

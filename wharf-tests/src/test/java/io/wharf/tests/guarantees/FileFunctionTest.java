@@ -47,7 +47,9 @@ class FileFunctionTest extends ExternalFileTestBase {
     assertThatThrownBy(
             () ->
                 client.execute(
-                    "SET LOCAL statement_timeout = '100ms'; " + resolve(branches) + "SELECT id FROM absent"))
+                    "SET LOCAL statement_timeout = '100ms'; "
+                        + resolve(branches)
+                        + "SELECT id FROM absent"))
         .hasMessageContaining("statement timeout");
   }
 

@@ -205,3 +205,8 @@ These earlier changes had no verdict by name:
 | `FileLoad`: Wharf renames the erase key around a load again | aa53e866 | Stricter: it undoes what 68457ce5 had loosened. The model skips both renames, which cancel out, and the random draws are the same |
 | `coordinator_outlives_rollback.py`, `empty_input_not_noticed.py` | eb2f2d6f, f0d802a9 | Only their docstrings changed |
 | `KeepAliveSocketFactory` moves to the benchmark's driver | d3eab8b7 | Only its package changed |
+
+## Reproductions with default table options
+
+The 21 fixed scripts that set `auto_compaction = false` were run once with that option on, and 18 passed. The other three ended in their own code:
+`backup_update_keeps_damage.py` and `predecessor_names_are_ambiguous.py` found no stored file to damage, since it was inline, and `wrong_error_codes.py` got its accepted 72000 outside the statement that it checks.

@@ -536,9 +536,8 @@ public final class StatementLifecycle {
       boolean isWrite,
       Function<StatementScope, T> body) {
     Transaction transaction = session.transactions().getTransaction();
-    if (bound.statement() instanceof BoundStatement.CopyTo
-        || (!bound.statement().resultColumns().isEmpty() && !bound.isQueryWithoutUserData())) {
-      transaction.validateErasedSources();
+    if (mayUseCopiedRows(bound)) {
+      session.transactions().validateErasedSources();
     }
     binder.recordBinding(bound.scope(), isWrite);
     if (getExecutedStatement(bound) instanceof BoundStatement.Modify modify
@@ -554,6 +553,27 @@ public final class StatementLifecycle {
     } finally {
       transaction.endStatement();
     }
+  }
+
+  /**
+   * Returns false only for statements that neither show nor move rows, such as those that publish a
+   * dbt model.
+   */
+  private static boolean mayUseCopiedRows(StatementBinder.Bound bound) {
+    return switch (bound.statement()) {
+      case BoundStatement.AlterTable _,
+          BoundStatement.ChangeAccess _,
+          BoundStatement.Comment _,
+          BoundStatement.CreateView _,
+          BoundStatement.RenameView _,
+          BoundStatement.DropTables _,
+          BoundStatement.DropViews _,
+          BoundStatement.DropIndexes _,
+          BoundStatement.DropMaterializedViews _,
+          BoundStatement.NoOperation _ ->
+          false;
+      default -> !bound.isQueryWithoutUserData();
+    };
   }
 
   private StatementBinder.Bound bindForExecution(

@@ -443,6 +443,16 @@ public final class TransactionController {
     return !getSettings().isOn(Setting.READ_ONLY) && getSettings().readsFreshSnapshots();
   }
 
+  /** See {@link Transaction#validateErasedSources()}. */
+  public void validateErasedSources() {
+    boolean _ =
+        trackConflict(
+            () -> {
+              getTransaction().validateErasedSources();
+              return true;
+            });
+  }
+
   /** See {@link Transaction#suspendReadValidation}. */
   public void suspendReadValidation() {
     getTransaction().suspendReadValidation();

@@ -125,9 +125,12 @@ class SourceReadTest extends InProcessClusterTest {
     "TABLE next, 40001",
     "COPY next TO STDOUT, 40001",
     "DELETE FROM next RETURNING id, 40001",
+    "UPDATE next SET id = NULL, 40001",
+    "INSERT INTO next (v) SELECT id FROM next, 40001",
+    "ALTER TABLE next RENAME TO published, 00000",
     "SELECT count(*) FROM pg_class, 00000"
   })
-  void transactionCannotShowItsCopyAfterAnErasure(String statement, String sqlState) {
+  void transactionCannotUseItsCopyAfterAnErasure(String statement, String sqlState) {
     joinDomain("t");
     first.execute("BEGIN", "CREATE TABLE next AS TABLE t");
     second.execute(formatDomainErasure(2));

@@ -9,7 +9,6 @@ import io.wharf.schema.Privilege;
 import io.wharf.schema.TableDefinition;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
-import io.wharf.table.commit.Transaction;
 import io.wharf.table.model.Role;
 import io.wharf.table.model.Securable;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: a role reads such a table only if it could without interruption until the drop, and
  * can read the table that now has its name, both without row policies.
  */
-record DroppedTableAccess(Transaction transaction, Snapshot pinned, Snapshot newest) {
+record DroppedTableAccess(LaterRestrictions restrictions, Snapshot pinned, Snapshot newest) {
   boolean isDropped(TableDefinition table) {
     return newest.findTable(table.id()) == null && pinned.findTable(table.id()) != null;
   }
@@ -37,7 +36,7 @@ record DroppedTableAccess(Transaction transaction, Snapshot pinned, Snapshot new
         && keepsRoles(pinnedRole, role)
         && canSelect(pinned, pinnedRole, dropped, column)
         && canSelect(newest, role, successor.getDefinition(), findNamesake(successor, column))
-        && !transaction.hasLaterRestriction(table.id(), newest);
+        && !restrictions.hasRestriction(table.id(), newest.getSequence());
   }
 
   /** A retry is decided by the privileges on the table that then has the name. */

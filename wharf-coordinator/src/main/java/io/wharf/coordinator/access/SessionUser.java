@@ -1,5 +1,6 @@
 package io.wharf.coordinator.access;
 
+import org.jspecify.annotations.Nullable;
 import io.wharf.coordinator.commit.CommitService;
 import io.wharf.coordinator.settings.Setting;
 import io.wharf.error.SqlState;
@@ -26,6 +27,9 @@ public final class SessionUser {
   private volatile Authorizer authorizer;
 
   private Role loginRole;
+
+  /** Those after the latest pinned snapshot. Null until the session has pinned one. */
+  private @Nullable LaterRestrictions restrictions;
 
   /** The latest statement's requirements that committed privileges met. */
   private Set<CatalogRead> accessReads = Set.of();
@@ -92,7 +96,14 @@ public final class SessionUser {
             temporarySchemaName,
             temporaryOwners,
             checkListener,
-            usesNewerPrivileges ? new DroppedTableAccess(transaction, base, newest) : null);
+            usesNewerPrivileges ? new DroppedTableAccess(getRestrictions(base), base, newest) : null);
+  }
+
+  private LaterRestrictions getRestrictions(Snapshot pinned) {
+    if (restrictions == null || restrictions.pinnedSequence != pinned.getSequence()) {
+      restrictions = new LaterRestrictions(commits.getHistory(), pinned.getSequence());
+    }
+    return restrictions;
   }
 
   public List<CatalogRead> listAccessReads() {

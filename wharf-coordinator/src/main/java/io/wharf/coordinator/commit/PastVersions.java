@@ -1,5 +1,7 @@
 package io.wharf.coordinator.commit;
 
+import io.wharf.table.model.CommitRecord;
+import java.util.function.Consumer;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.wharf.memory.HeapBudget;
@@ -107,6 +109,11 @@ public final class PastVersions implements ManagedCache {
   /** See {@link CommitLog#readChanges}. */
   public List<Change> readChanges(long sequence) {
     return StoreCalls.call(() -> log.readChanges(sequence)).changes();
+  }
+
+  /** See {@link CommitLog#visitCommits}. */
+  public void visitCommits(long startSequence, long endSequence, Consumer<CommitRecord> visitor) {
+    StoreCalls.run(() -> log.visitCommits(startSequence, endSequence, visitor));
   }
 
   /** See {@link CommitLog#replayCommits}. */

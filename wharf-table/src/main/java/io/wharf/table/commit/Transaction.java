@@ -15,14 +15,12 @@ import io.wharf.table.model.ScanRead;
 import io.wharf.table.model.StatementSummary;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.UUID;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
@@ -46,7 +44,6 @@ public final class Transaction {
   private List<Change> changes = new ArrayList<>();
   private final Set<CatalogRead> catalogReads = new LinkedHashSet<>();
   private final SourceReads sourceReads = new SourceReads();
-  private final Map<Long, Boolean> restrictionsByTableId = new HashMap<>();
   private boolean hasEndedStatement;
   private boolean hasMerged;
   private boolean hasDurableWrite;
@@ -127,41 +124,6 @@ public final class Transaction {
           newest);
     }
     return newest.overlay(catalogChanges);
-  }
-
-  /**
-   * Returns whether a commit after the pinned snapshot has revoked a privilege on the table {@code
-   * tableId}, or changed its owner or row policies. {@code newest} must lack that table, so the
-   * answer is final.
-   */
-  public boolean hasLaterRestriction(long tableId, Snapshot newest) {
-    return restrictionsByTableId.computeIfAbsent(tableId, _ -> findRestriction(tableId, newest));
-  }
-
-  private boolean findRestriction(long tableId, Snapshot newest) {
-    AtomicBoolean isFound = new AtomicBoolean();
-    try {
-      validator.log.visitCommits(
-          getBase().getSequence(),
-          newest.getSequence(),
-          commit -> {
-            cancellationCheck.run();
-            if (commit.changes().stream().anyMatch(change -> restrictsAccess(change, tableId))) {
-              isFound.set(true);
-            }
-          });
-    } catch (IOException e) {
-      throw WharfException.from(e);
-    }
-    return isFound.get();
-  }
-
-  private static boolean restrictsAccess(Change change, long tableId) {
-    return (change instanceof Change.Grant grant
-            && !grant.isGranted()
-            && grant.object().tableId() == tableId)
-        || (change instanceof Change.SetOwner owner && owner.object().tableId() == tableId)
-        || (change instanceof Change.SetRowSecurity security && security.tableId() == tableId);
   }
 
   /** Returns the sequence of the snapshot that the latest statement read. */

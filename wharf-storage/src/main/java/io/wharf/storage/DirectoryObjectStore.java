@@ -321,6 +321,11 @@ public final class DirectoryObjectStore implements ObjectStore {
   }
 
   @Override
+  public void releaseReservedSpace() throws IOException {
+    reserve.releaseFiles();
+  }
+
+  @Override
   public void close() {}
 
   /** Returns null if {@code path} has been deleted. */

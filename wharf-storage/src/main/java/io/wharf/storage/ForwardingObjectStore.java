@@ -65,6 +65,11 @@ public abstract class ForwardingObjectStore implements ObjectStore {
   }
 
   @Override
+  public void releaseReservedSpace() throws IOException {
+    delegate.releaseReservedSpace();
+  }
+
+  @Override
   public void removeAbandonedWrites(Duration minimumAge) throws IOException {
     delegate.removeAbandonedWrites(minimumAge);
   }

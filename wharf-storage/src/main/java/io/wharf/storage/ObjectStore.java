@@ -92,6 +92,9 @@ public interface ObjectStore extends AutoCloseable {
    */
   default void removeAbandonedWrites(Duration minimumAge) throws IOException {}
 
+  /** Frees a part of the space that a full store has set aside for garbage collection. */
+  default void releaseReservedSpace() throws IOException {}
+
   /** Lists the content that a versioned store keeps of replaced and deleted objects. */
   default List<ObjectInfo> listNoncurrentVersions(String prefix) throws IOException {
     return List.of();

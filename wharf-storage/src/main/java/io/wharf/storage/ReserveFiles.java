@@ -92,6 +92,13 @@ public final class ReserveFiles {
     return false;
   }
 
+  /** Deletes the last half of the files. Another writer may take their space, so the rest stays. */
+  void releaseFiles() throws IOException {
+    for (int index = FILE_COUNT / 2; index < FILE_COUNT; index++) {
+      Files.deleteIfExists(getPath(index));
+    }
+  }
+
   private Path getPath(int index) {
     return directory.resolve(String.valueOf(index));
   }

@@ -368,18 +368,38 @@ public final class GarbageCollector {
   /** In a full store, the deletions make space for the checkpoint, whose replay needs manifests. */
   private void expireAndDelete(
       long horizon, boolean writesStubs, List<ObjectStore.ObjectInfo> garbage) throws IOException {
+    if (!tryExpireLog(horizon, writesStubs)) {
+      deleteObjects(
+          environment,
+          garbage.stream().filter(object -> !LateObjectSweeper.isManifest(object)).toList());
+      if (!tryExpireLog(horizon, writesStubs)) {
+        freeLogSpace(horizon, writesStubs);
+        expireLog(horizon, writesStubs);
+      }
+    }
+    deleteObjects(environment, garbage);
+  }
+
+  /** Returns false if the store is full. */
+  private boolean tryExpireLog(long horizon, boolean writesStubs) throws IOException {
     try {
       expireLog(horizon, writesStubs);
+      return true;
     } catch (WharfException e) {
       if (e.getSqlState() != SqlState.DISK_FULL) {
         throw e;
       }
-      deleteObjects(
-          environment,
-          garbage.stream().filter(object -> !LateObjectSweeper.isManifest(object)).toList());
-      expireLog(horizon, writesStubs);
+      return false;
     }
-    deleteObjects(environment, garbage);
+  }
+
+  /** The entries up to an existing checkpoint need space only for their stubs. */
+  private void freeLogSpace(long horizon, boolean writesStubs) throws IOException {
+    environment.store().releaseReservedSpace();
+    Long checkpointSequence = logStore.listCheckpoints().floor(horizon);
+    if (checkpointSequence != null) {
+      expireLog(checkpointSequence, writesStubs);
+    }
   }
 
   /** The checkpoint replaces the older entries and their manifests. */

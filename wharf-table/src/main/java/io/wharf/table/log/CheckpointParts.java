@@ -1,5 +1,6 @@
 package io.wharf.table.log;
 
+import io.wharf.error.SqlState;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.error.WharfException;
 import io.wharf.schema.TableDefinition;
@@ -284,7 +285,7 @@ public final class CheckpointParts {
     try {
       environment.runInParallel(items, action);
     } catch (WharfException e) {
-      if (e.getCause() instanceof IOException failure) {
+      if (e.getSqlState() != SqlState.DISK_FULL && e.getCause() instanceof IOException failure) {
         throw failure;
       }
       throw e;

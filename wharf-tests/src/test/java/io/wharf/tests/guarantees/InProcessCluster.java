@@ -464,8 +464,8 @@ public final class InProcessCluster implements AutoCloseable {
                     new StoreCall(
                         nodeName,
                         method.getName(),
-                        String.valueOf(arguments[0]),
-                        Arrays.asList(arguments),
+                        arguments == null ? "" : String.valueOf(arguments[0]),
+                        arguments == null ? List.of() : Arrays.asList(arguments),
                         () -> method.invoke(target, arguments)));
               } catch (InvocationTargetException e) {
                 throw e.getCause();

@@ -179,6 +179,7 @@ final class DefinitionBinder {
                 definition.addColumn(column.name(), types.getColumnType(column.value()), true));
     memberships.setQueryOptions(definition, create.header().options(), query);
     definition.markCreatedFromQuery();
+    ShiftedNames.recordFormerNames(query, definition);
     TableDefinition table = definition.build();
     if (!create.withData()) {
       return new BoundStatement.CreateTable(table);

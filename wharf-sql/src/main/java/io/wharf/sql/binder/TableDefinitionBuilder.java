@@ -176,7 +176,7 @@ final class TableDefinitionBuilder {
     replaceField(field, newName, field.nullable(), field.defaultExpression());
   }
 
-  private void addFormerName(String formerName, int fieldId) {
+  void addFormerName(String formerName, int fieldId) {
     // A name keeps its first meaning while that column exists.
     String key = FieldNames.FORMER_NAME_PREFIX + formerName;
     if (fields.stream()

@@ -232,6 +232,26 @@ class AdoptedColumnsTest extends ExternalFileTestBase {
     assertThat(client.tryExecute(formatAddFiles(""))).isEqualTo("42702");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "t AS SELECT id, depot AS hub, hub AS last_hub FROM original",
+        "t (id, hub, last_hub) AS TABLE original",
+        "t AS WITH w AS (TABLE original) SELECT id, hub + 1 AS hub, hub AS last_hub FROM w"
+      })
+  void refusesNameThatCopyGaveToEarlierColumn(String copy) throws IOException {
+    writeFile("old.parquet", "SELECT 1 AS id, 10 AS hub");
+    writeFile("new.parquet", "SELECT 2 AS id, 20 AS hub, 21 AS last_hub");
+    client.execute(
+        "CREATE TABLE original (id integer, depot integer, hub integer)",
+        "CREATE TABLE " + copy,
+        "DROP TABLE original");
+
+    assertThat(client.tryExecute(formatAddFiles("old.parquet"))).isEqualTo("42702");
+    client.execute(formatAddFiles("new.parquet"));
+    assertThat(client.query("TABLE t")).isEqualTo("2 20 21");
+  }
+
   @Test
   void tableWithWrittenRowsAdoptsFileThatLacksLastColumn() throws IOException {
     writeFile("old.parquet", "SELECT 1 AS id, 10 AS hub");

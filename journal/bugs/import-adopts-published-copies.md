@@ -6,7 +6,7 @@
 
 **Cause.** The catalog stores copies of inline files under `iceberg/tables/`, and deletes them with their series. The adoption refused only `data/` and `iceberg/locations/`.
 
-**Fix.** It refuses all of `iceberg/`. The warehouse's other prefixes hold no Parquet files.
+**Fix.** It also refuses `iceberg/tables/` and `iceberg/leases/`. Refusing all of `iceberg/` was tried, and refused a user's own files in a store at a bucket's root (`AdoptedLocationsTest.adoptsForeignFileBesidePublishedTables`). The warehouse's other prefixes hold no Parquet files.
 
 **Cost.** None.
 

@@ -363,7 +363,7 @@ public final class AdoptionService {
       ZoneId zone,
       Cancellation cancellation) {
     List<String> collectedDirectories =
-        Stream.of(ObjectNames.DATA_PREFIX, PublicationLease.PREFIX)
+        Stream.of(ObjectNames.DATA_PREFIX, PublicationLease.TABLE_PREFIX, PublicationLease.LOCATION_PREFIX, PublicationLease.LEASE_PREFIX)
             .map(prefix -> storeLocation + prefix)
             .flatMap(
                 directory ->

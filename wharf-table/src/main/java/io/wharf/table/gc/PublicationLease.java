@@ -13,9 +13,9 @@ import org.jspecify.annotations.Nullable;
  * @param seriesId names the directory of the publications that share manifests
  */
 public record PublicationLease(long tableId, long sequence, LeaseTime expiry, UUID seriesId) {
-  public static final String PREFIX = "iceberg/";
+  private static final String PREFIX = "iceberg/";
   public static final String LOCATION_PREFIX = PREFIX + "locations/";
-  static final String LEASE_PREFIX = PREFIX + "leases/";
+  public static final String LEASE_PREFIX = PREFIX + "leases/";
   public static final String TABLE_PREFIX = PREFIX + "tables/";
   private static final Pattern NAME_PATTERN =
       Pattern.compile(

@@ -172,6 +172,18 @@ class AdoptedLocationsTest extends ExternalFileTestBase {
   }
 
   @Test
+  void adoptsForeignFileBesidePublishedTables() throws IOException {
+    Path foreign = writeFile(storeDirectory + "/iceberg/sales/data/a.parquet", "SELECT 7 AS id");
+    Path published = writeFile(storeDirectory + "/iceberg/tables/1/a.parquet", "SELECT 8 AS id");
+
+    assertThat(client.tryExecute("ALTER TABLE t ADD FILES '" + published + "'")).isEqualTo("22023");
+    client.execute("ALTER TABLE t ADD FILES '" + foreign + "'");
+    assertThat(client.query("TABLE t")).isEqualTo("7");
+    // The later tests' purges would wait for this original.
+    Files.delete(foreign);
+  }
+
+  @Test
   void refusesLinkIntoStore() throws IOException {
     Path stored = writeFile(storeDirectory + "/data/1/a.parquet", "SELECT 1 AS id");
     Files.createSymbolicLink(directory.resolve("link.parquet"), stored);

@@ -21,5 +21,6 @@ A rereading found that a node which was absent during a purge, and returned on a
 **Cost.** A disk that is formatted at each start looks replaced, so its operator must run `forget-node --keep-directory`. Each start lists the registrations.
 
 **Left.** A directory that is moved elsewhere in its volume counts as wiped. A registration from an earlier release or a restore has no id, so a swap before the next start is missed.
+Neither leaves evidence short of [a search of the whole volume](moved-original-counts-as-deleted.md). `purge_misses_moved_node_directory.py` is expected to fail.
 
 **Test.** `PurgeProofTest.replacedDiskStaysResidualUntilItReturns`, the three tests after it, and `purge_misses_swapped_disk.py`.

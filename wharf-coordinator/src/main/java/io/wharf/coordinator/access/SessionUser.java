@@ -1,6 +1,5 @@
 package io.wharf.coordinator.access;
 
-import org.jspecify.annotations.Nullable;
 import io.wharf.coordinator.commit.CommitService;
 import io.wharf.coordinator.settings.Setting;
 import io.wharf.error.SqlState;
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The roles of one session, as of its latest statement. Privileges are those of SET ROLE, but
@@ -96,7 +96,9 @@ public final class SessionUser {
             temporarySchemaName,
             temporaryOwners,
             checkListener,
-            usesNewerPrivileges ? new DroppedTableAccess(getRestrictions(base), base, newest) : null);
+            usesNewerPrivileges
+                ? new DroppedTableAccess(getRestrictions(base), base, newest)
+                : null);
   }
 
   private LaterRestrictions getRestrictions(Snapshot pinned) {

@@ -363,7 +363,11 @@ public final class AdoptionService {
       ZoneId zone,
       Cancellation cancellation) {
     List<String> collectedDirectories =
-        Stream.of(ObjectNames.DATA_PREFIX, PublicationLease.TABLE_PREFIX, PublicationLease.LOCATION_PREFIX, PublicationLease.LEASE_PREFIX)
+        Stream.of(
+                ObjectNames.DATA_PREFIX,
+                PublicationLease.TABLE_PREFIX,
+                PublicationLease.LOCATION_PREFIX,
+                PublicationLease.LEASE_PREFIX)
             .map(prefix -> storeLocation + prefix)
             .flatMap(
                 directory ->

@@ -1,7 +1,5 @@
 package io.wharf.coordinator.commit;
 
-import io.wharf.table.model.CommitRecord;
-import java.util.function.Consumer;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.wharf.memory.HeapBudget;
@@ -14,9 +12,11 @@ import io.wharf.table.log.AppliedEntry;
 import io.wharf.table.log.CommitLog;
 import io.wharf.table.log.LogSummaries;
 import io.wharf.table.model.Change;
+import io.wharf.table.model.CommitRecord;
 import java.time.Instant;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /** Reads the past snapshots and changes that the log retains. Thread-safe; calls block. */
 public final class PastVersions implements ManagedCache {

@@ -1,14 +1,14 @@
 package io.wharf.sql.binder;
 
-import io.wharf.sql.plan.Variable;
-import org.jspecify.annotations.Nullable;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
+import io.wharf.sql.plan.Variable;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the names that a query takes from one table column and gives to another. A file of that

@@ -1,7 +1,7 @@
 package io.wharf.table.log;
 
-import io.wharf.error.SqlState;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.TableDefinition;
 import io.wharf.storage.ObjectStore;

@@ -1,17 +1,17 @@
 package io.wharf.tests.guarantees;
 
-import org.junit.jupiter.api.extension.ExtendWith;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.concurrent.atomic.AtomicBoolean;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FullStoreTest {
   /** The store accepts only log entries, as its reserve does, until {@code freeingMethod} runs. */
@@ -34,7 +34,9 @@ class FullStoreTest {
             }
             if (isFull.get() && call.methodName().startsWith("put") && !call.appendsToLog()) {
               throw new WharfException(
-                  SqlState.DISK_FULL, "the store is full", new IOException("No space left on device"));
+                  SqlState.DISK_FULL,
+                  "the store is full",
+                  new IOException("No space left on device"));
             }
             return call.action().call();
           });

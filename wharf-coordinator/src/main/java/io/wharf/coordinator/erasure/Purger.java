@@ -37,12 +37,16 @@ import io.wharf.table.model.ResidualCopy;
 import io.wharf.worker.Node;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
@@ -93,6 +97,9 @@ public final class Purger {
 
   /** Apart from the rewrites, so that a failing batch does not delay an older one. */
   private final TableJobs completionJobs = new TableJobs("purge completion");
+
+  /** The residual copy checks of all tables share this step, which only the first must perform. */
+  private final Object residualTableRemovalLock = new Object();
 
   public Purger(
       CommitService commits,
@@ -275,14 +282,43 @@ public final class Purger {
     List<CollectionReport> reports = new ArrayList<>();
     failure.runStep(
         () -> reports.add(commits.getMaintenance().collectGarbage(tableId, retention, false)));
+    Map<Long, Long> purgeMillisByTable = new TreeMap<>();
+    watermarked.getErasures().keySet().stream()
+        .filter(id -> tableId.orElse(id) == id)
+        .forEach(id -> purgeMillisByTable.put(id, nowMillis));
+    if (!completeRemovableBatches(watermarked, purgeMillisByTable, tableId.isPresent(), failure)) {
+      // A rewrite that failed on one file has still replaced the others, whose bounds are logged.
+      if (watermarked.getErasures().entrySet().stream()
+          .filter(table -> tableId.orElse(table.getKey()) == table.getKey())
+          .flatMap(table -> table.getValue().stream())
+          .anyMatch(batch -> batch.state() == State.CLOSED)) {
+        failure.runStep(commits.getMaintenance()::redactLog);
+      }
+      if (tableId.isEmpty() && retention.isZero()) {
+        failure.runStep(auditor::deleteExpiredVersions);
+      }
+    }
+    failure.runStep(this::removeExpiredResidualTables);
+    failure.throwIfFailed();
+    return reports.getFirst();
+  }
+
+  /**
+   * Takes the steps after the collection, once for all tables of {@code purgeMillisByTable}, and
+   * returns whether any has a removable batch. None becomes PURGED if {@code failure} has a failure.
+   */
+  private boolean completeRemovableBatches(
+      Snapshot watermarked,
+      Map<Long, Long> purgeMillisByTable,
+      boolean allowsDeferral,
+      DeferredFailure failure) {
     List<Change> steps = new ArrayList<>();
     List<PurgeRange> ranges = new ArrayList<>();
     long dueSequence = 0;
     AbsenceCheck absenceCheck = residualCopies.createAbsenceCheck();
-    for (long id : watermarked.getErasures().keySet()) {
-      if (tableId.orElse(id) != id) {
-        continue;
-      }
+    for (Map.Entry<Long, Long> table : purgeMillisByTable.entrySet()) {
+      long id = table.getKey();
+      long nowMillis = table.getValue();
       failure.runStep(() -> recheckCopies(id, absenceCheck));
       List<ErasureBatch> batches =
           watermarked.getErasures(id).stream()
@@ -290,7 +326,7 @@ public final class Purger {
               .takeWhile(
                   batch -> batch.isRemovable(watermarked.getWatermark(id).snapshotSequence()))
               .takeWhile(
-                  batch -> tableId.isEmpty() || !isDeferred(watermarked, id, batch, nowMillis))
+                  batch -> !allowsDeferral || !isDeferred(watermarked, id, batch, nowMillis))
               .toList();
       if (!batches.isEmpty()) {
         steps.addAll(
@@ -339,21 +375,8 @@ public final class Purger {
               step instanceof Change.AdvancePurge purge && waitingIds.contains(purge.tableId()));
       commitInParts(steps.stream().distinct().toList());
       ranges.forEach(range -> deleteExpiredRowTombstones(range.tableId()));
-    } else {
-      // A rewrite that failed on one file has still replaced the others, whose bounds are logged.
-      if (watermarked.getErasures().entrySet().stream()
-          .filter(table -> tableId.orElse(table.getKey()) == table.getKey())
-          .flatMap(table -> table.getValue().stream())
-          .anyMatch(batch -> batch.state() == State.CLOSED)) {
-        failure.runStep(commits.getMaintenance()::redactLog);
-      }
-      if (tableId.isEmpty() && retention.isZero()) {
-        failure.runStep(auditor::deleteExpiredVersions);
-      }
     }
-    failure.runStep(this::removeExpiredResidualTables);
-    failure.throwIfFailed();
-    return reports.getFirst();
+    return !ranges.isEmpty();
   }
 
   /**
@@ -514,7 +537,9 @@ public final class Purger {
   /** Throws 55000 if a copy remains, so that the next check backs off. */
   private void requireNoResidualCopy(long tableId, long nowMillis) {
     commits.getMaintenance().expirePurgedHistory(OptionalLong.of(tableId), nowMillis);
-    removeExpiredResidualTables();
+    synchronized (residualTableRemovalLock) {
+      removeExpiredResidualTables();
+    }
     recheckCopies(tableId, residualCopies.createAbsenceCheck());
     if (ResidualCopyTracker.findIncompleteRange(commits.getLastKnownSnapshot(), tableId) != null) {
       throw new WharfException(
@@ -525,11 +550,13 @@ public final class Purger {
 
   /**
    * Takes the steps that the tables' deadlines require at {@code nowMillis}, for all tables
-   * concurrently. A table's failure is logged, and retried with backoff.
+   * concurrently. A table's failure is logged, and retried with backoff. The expired dropped tables
+   * share one completion, because each one's purge checks the objects of all earlier ones.
    */
   public void purgeIfDue(long nowMillis) {
     Snapshot snapshot = commits.getLastKnownSnapshot();
     List<CompletableFuture<Void>> jobs = new ArrayList<>();
+    Map<Long, Long> purgeMillisByDroppedTable = new TreeMap<>();
     snapshot
         .getErasures()
         .forEach(
@@ -567,14 +594,26 @@ public final class Purger {
                                               table == null ? null : table.getDefinition())
                                           + COLLECTION_DELAY.toMillis()
                                       <= snapshot.getPurgeMillis(tableId, batch, purgeMillis)))) {
+                if (snapshot.isExpiredTable(tableId) && !snapshot.isTemporaryTable(tableId)) {
+                  purgeMillisByDroppedTable.put(tableId, purgeMillis);
+                } else {
                 jobs.add(
                     completionJobs.startJob(
                         tableId,
                         tableName,
                         nowMillis,
                         () -> completeTablePurges(tableId, purgeMillis)));
+                }
               }
             });
+    if (!purgeMillisByDroppedTable.isEmpty()) {
+      jobs.add(
+          completionJobs.startJob(
+              ResidualCopies.DROPPED_TABLES_ID,
+              "dropped tables",
+              nowMillis,
+              () -> completeDroppedPurges(purgeMillisByDroppedTable)));
+    }
     jobs.forEach(CompletableFuture::join);
   }
 
@@ -603,10 +642,79 @@ public final class Purger {
     Optional<Long> oldestBatch = findOldestRewrittenBatch(tableId);
     completePurges(OptionalLong.of(tableId), GarbageCollector.DEFAULT_RETENTION, nowMillis);
     if (oldestBatch.isPresent() && oldestBatch.equals(findOldestRewrittenBatch(tableId))) {
-      throw new WharfException(
-          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-          "the purge waits for an older transaction with a reservation or uncommitted files");
+      throw createOlderTransactionError();
     }
+  }
+
+  /** Throws 55000 if no table's oldest batch advances, so that the next attempt backs off. */
+  private void completeDroppedPurges(Map<Long, Long> purgeMillisByTable) {
+    Supplier<List<Long>> oldestBatches =
+        () ->
+            purgeMillisByTable.keySet().stream()
+                .flatMap(id -> findOldestRewrittenBatch(id).stream())
+                .toList();
+    List<Long> earlierBatches = oldestBatches.get();
+    try {
+      completeExpiredTables(purgeMillisByTable);
+    } catch (RuntimeException e) {
+      if (purgeMillisByTable.size() == 1) {
+        throw e;
+      }
+      completeEachExpiredTable(purgeMillisByTable);
+    }
+    if (!earlierBatches.isEmpty() && earlierBatches.equals(oldestBatches.get())) {
+      throw createOlderTransactionError();
+    }
+  }
+
+  /** Completes the purges of expired dropped tables in one pass, which any failure fails. */
+  private void completeExpiredTables(Map<Long, Long> purgeMillisByTable) {
+    purgeMillisByTable.forEach(
+        (id, nowMillis) -> commits.getMaintenance().expirePurgedHistory(OptionalLong.of(id), nowMillis));
+    Snapshot watermarked = commits.getLastKnownSnapshot();
+    DeferredFailure failure = new DeferredFailure();
+    failure.runStep(
+        () -> commits.getMaintenance().collectExpiredTables(List.copyOf(purgeMillisByTable.keySet())));
+    boolean _ = completeRemovableBatches(watermarked, purgeMillisByTable, true, failure);
+    failure.runStep(this::removeExpiredResidualTables);
+    failure.throwIfFailed();
+  }
+
+  /**
+   * Isolates a failure of the shared pass. In the order of the purges, no pass repeats the listings
+   * of a completed table. A table that awaits a failed one cannot complete, and is skipped.
+   */
+  private void completeEachExpiredTable(Map<Long, Long> purgeMillisByTable) {
+    Snapshot snapshot = commits.getLastKnownSnapshot();
+    List<Long> tableIds =
+        purgeMillisByTable.keySet().stream()
+            .filter(id -> findOldestRewrittenBatch(id).isPresent())
+            .sorted(
+                Comparator.comparingLong(
+                    id ->
+                        snapshot.getErasures(id).stream()
+                            .mapToLong(ErasureBatch::purgeSequence)
+                            .reduce(0, Math::max)))
+            .toList();
+    Set<Long> failedIds = new HashSet<>();
+    DeferredFailure failure = new DeferredFailure();
+    for (long id : tableIds) {
+      if (Collections.disjoint(failedIds, PurgedHistory.listCollectedTables(snapshot, id))) {
+        try {
+          completeTablePurges(id, requireNonNull(purgeMillisByTable.get(id)));
+        } catch (RuntimeException e) {
+          failedIds.add(id);
+          failure.recordFailure(e);
+        }
+      }
+    }
+    failure.throwIfFailed();
+  }
+
+  private static WharfException createOlderTransactionError() {
+    return new WharfException(
+        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+        "the purge waits for an older transaction with a reservation or uncommitted files");
   }
 
   /** Returns the first sequence of that batch. */

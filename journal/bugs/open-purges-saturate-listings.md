@@ -1,4 +1,4 @@
-# Many pending purges saturate the store's listings (open)
+# Many pending purges saturate the store's listings (open until a rerun)
 
 **Found by** the history checker on 100 one-core workers and a simulated store of 48 servers, beside a table of 2 billion rows. It ran three times for 270 s at `--rate 20`.
 Each run killed a zone, partitioned one, paused one, and restarted one with empty disks.
@@ -11,12 +11,26 @@ Each run killed a zone, partitioned one, paused one, and restarted one with empt
 
 **All three runs failed.** The third was the worst, so the second fix showed no gain there. The runs began from different warehouses, and the later build also lets more rebuilds commit. Nothing isolated the difference.
 
-**Cause.** Each rebuild of a domain's member leaves a dropped table with a batch. The completion of one table's purge lists five prefixes for each such table, 64 at a time, and repeats the steps for the whole warehouse.
-The leader runs one completion for each table at once, beside every VACUUM. The simulated store sends each listing to all 48 servers, which took 0.1 s when idle. In the third run listings timed out, so the batches stayed `rewritten`, 111 at the end, and their retries added load.
+**Cause.** Each rebuild of a domain's member leaves a dropped table with a batch. The completion of one table's purge listed nine prefixes for each such table, 64 at a time, and repeated the steps for the whole warehouse.
+The leader ran one completion for each table, 16 at a time, beside every VACUUM. The simulated store sends each listing to all 48 servers, which took 0.1 s when idle. In the third run listings timed out, so the batches stayed `rewritten`, 111 at the end, and their retries added load.
 
 **The report of P7.** During the partition, the other coordinators removed the isolated one, because it wrote no heartbeat to the store in time. It could still commit, but refused fresh reads, as [a removed coordinator](../../docs/guarantees.md#reads-during-a-network-partition) must.
 That the listings delayed its heartbeat is likely, but not shown.
 
-**Not tried.** Running one completion at a time for all due tables, or one listing of `data/` and `iceberg/` for all of them.
+**Fix.** All due dropped tables share one completion, except temporary ones. If it fails, they are completed one at a time in the order of their purges, and a table that awaits a failed one is skipped.
+The residual copy checks remove expired dropped tables one at a time, so only the first has work.
 
-**Test.** None. It needs the sharded store and its latency.
+| Counted in one process, in single runs | Before | After |
+|---|---|---|
+| Listings of `data/` and `iceberg/` prefixes until 5 dropped tables are purged | 255 | 50 |
+| The same for 20 tables | 3,596 | 185 |
+| All store calls of the cluster meanwhile, for 5 and 20 tables | 565 and 4,422 | 108 and 313 |
+| Removals of one expired dropped table that 20 tables await | 16 | 1 |
+
+**The checker was not run again on many machines.** So it is not shown that VACUUM now ends within 30 s there.
+
+**Cost.** Dropped tables share one backoff, so one table's failure can delay the next attempt for another by up to 10 minutes.
+
+**Left.** Each VACUUM, and the completion of each live table, still lists about nine prefixes for each dropped table that it awaits. One listing of `data/` and `iceberg/` for all of them was not tried.
+
+**Test.** `ManyPendingPurgesTest` counts the listings, and checks that an obstructed table does not block earlier drops. No test has the sharded store's latency.

@@ -305,7 +305,8 @@ public final class Purger {
 
   /**
    * Takes the steps after the collection, once for all tables of {@code purgeMillisByTable}, and
-   * returns whether any has a removable batch. None becomes PURGED if {@code failure} has a failure.
+   * returns whether any has a removable batch. None becomes PURGED if {@code failure} has a
+   * failure.
    */
   private boolean completeRemovableBatches(
       Snapshot watermarked,
@@ -325,8 +326,7 @@ public final class Purger {
               .filter(batch -> batch.state() == State.REWRITTEN)
               .takeWhile(
                   batch -> batch.isRemovable(watermarked.getWatermark(id).snapshotSequence()))
-              .takeWhile(
-                  batch -> !allowsDeferral || !isDeferred(watermarked, id, batch, nowMillis))
+              .takeWhile(batch -> !allowsDeferral || !isDeferred(watermarked, id, batch, nowMillis))
               .toList();
       if (!batches.isEmpty()) {
         steps.addAll(
@@ -597,12 +597,12 @@ public final class Purger {
                 if (snapshot.isExpiredTable(tableId) && !snapshot.isTemporaryTable(tableId)) {
                   purgeMillisByDroppedTable.put(tableId, purgeMillis);
                 } else {
-                jobs.add(
-                    completionJobs.startJob(
-                        tableId,
-                        tableName,
-                        nowMillis,
-                        () -> completeTablePurges(tableId, purgeMillis)));
+                  jobs.add(
+                      completionJobs.startJob(
+                          tableId,
+                          tableName,
+                          nowMillis,
+                          () -> completeTablePurges(tableId, purgeMillis)));
                 }
               }
             });
@@ -670,11 +670,15 @@ public final class Purger {
   /** Completes the purges of expired dropped tables in one pass, which any failure fails. */
   private void completeExpiredTables(Map<Long, Long> purgeMillisByTable) {
     purgeMillisByTable.forEach(
-        (id, nowMillis) -> commits.getMaintenance().expirePurgedHistory(OptionalLong.of(id), nowMillis));
+        (id, nowMillis) ->
+            commits.getMaintenance().expirePurgedHistory(OptionalLong.of(id), nowMillis));
     Snapshot watermarked = commits.getLastKnownSnapshot();
     DeferredFailure failure = new DeferredFailure();
     failure.runStep(
-        () -> commits.getMaintenance().collectExpiredTables(List.copyOf(purgeMillisByTable.keySet())));
+        () ->
+            commits
+                .getMaintenance()
+                .collectExpiredTables(List.copyOf(purgeMillisByTable.keySet())));
     boolean _ = completeRemovableBatches(watermarked, purgeMillisByTable, true, failure);
     failure.runStep(this::removeExpiredResidualTables);
     failure.throwIfFailed();

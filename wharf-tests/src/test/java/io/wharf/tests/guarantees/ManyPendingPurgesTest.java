@@ -111,7 +111,9 @@ class ManyPendingPurgesTest {
     Concurrency.waitUntil(
         "the deadline has expired the dropped table",
         () -> {
-          cluster.getPurger().purgeIfDue(System.currentTimeMillis() + Duration.ofDays(40).toMillis());
+          cluster
+              .getPurger()
+              .purgeIfDue(System.currentTimeMillis() + Duration.ofDays(40).toMillis());
           return client.query("SELECT DISTINCT state FROM system.erasures").equals("purged");
         });
 
@@ -125,7 +127,8 @@ class ManyPendingPurgesTest {
   }
 
   private List<String> createErasedTables(int tableCount) {
-    List<String> tableNames = IntStream.range(0, tableCount).mapToObj(index -> "t" + index).toList();
+    List<String> tableNames =
+        IntStream.range(0, tableCount).mapToObj(index -> "t" + index).toList();
     for (String name : tableNames) {
       client.execute(
           "CREATE TABLE %s WITH (erase_key = 'id', erase_domain = 'd') AS SELECT generate_series(1, 100) AS id"
@@ -136,7 +139,8 @@ class ManyPendingPurgesTest {
   }
 
   private void countListing(InProcessCluster.StoreCall call) {
-    if ((call.methodName().startsWith("list") || call.methodName().equals("deleteNoncurrentVersions"))
+    if ((call.methodName().startsWith("list")
+            || call.methodName().equals("deleteNoncurrentVersions"))
         && (call.objectName().startsWith(ObjectNames.DATA_PREFIX)
             || call.objectName().startsWith(PublicationLease.PREFIX))) {
       listingCount.incrementAndGet();

@@ -142,7 +142,7 @@ class ManyPendingPurgesTest {
     if ((call.methodName().startsWith("list")
             || call.methodName().equals("deleteNoncurrentVersions"))
         && (call.objectName().startsWith(ObjectNames.DATA_PREFIX)
-            || call.objectName().startsWith(PublicationLease.PREFIX))) {
+            || call.objectName().startsWith("iceberg/"))) {
       listingCount.incrementAndGet();
     }
   }

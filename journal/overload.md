@@ -66,3 +66,5 @@ One run of 30 minutes had 100 sessions, 2 coordinators and 2 workers of 1 GiB, o
 
 - [One REVOKE](bugs/catalog-changes-fill-log-history.md) stalled commits for 52 s. Meanwhile 405 large statements got 57P03, and 15 writes lost their outcome and were resolved.
 - The workers were idle 3.8 s after the last cancellation, and the limit is 2 s.
+
+A run of 9 minutes after that pass, with the same seed and heaps but on all cores, passed every check. Dashboard p99 was 0.6 s, the slowest commit took 10 s, and the workers were idle after 1.7 s. It ended before the time of that REVOKE.

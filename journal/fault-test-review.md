@@ -160,7 +160,7 @@ This is a second model-run reading, of every changed or removed line of an exist
 
 ## The fixes after the work on many workers
 
-This is a second model-run reading, of every changed or removed line of an existing test, checker, simulation or reproduction from f9218009 to 5dbd6f46. No test was run for it.
+This is a second model-run reading, of every changed or removed line of an existing test, checker, simulation or reproduction from f9218009 to 592684d9. No test was run for it.
 No fault test's limits, timing or seeds were loosened. These changes alter what a test requires, or its load:
 
 | Test and change | Verdict |
@@ -175,7 +175,7 @@ No fault test's limits, timing or seeds were loosened. These changes alter what 
 | `DomainErasure`, `TableSwap`: `CombinationTest` sets `erase_domain = ''` on the tables that are no members | Follows that refusal, and allows no further error. Limit: no seed now writes a member's values to an undecided table. The new copy must still join by itself |
 | `ResponsibleRoleTest`: both guesses of a hidden value commit, instead of both getting 40001 | Stricter: the outcome must still not depend on the guess. The target now exists beforehand, so its reads are still validated |
 | `PurgeTest`, `ObstructedPurgeTest`: in three cases, a killed worker gives `residual` instead of 58030 | As strict: the fault is the same, the batch must not be `purged`, and it must complete after the restart. A new case keeps the 58030 |
-| `PurgeTest`, `PurgeProofTest`: two cases fail the eviction through the store, with a new helper of `InProcessCluster`, instead of killing a worker | Corrected: they need a failed attempt, which a lost worker no longer causes. Their assertions are the same |
+| `PurgeTest`, `PurgeProofTest`: two cases fail the eviction through the store, with a new method of `InProcessCluster`, instead of killing a worker | Corrected: they need a failed attempt, which a lost worker no longer causes. Their assertions are the same |
 | `PurgeTest`: an original is deleted instead of moved. Its search for erased values is now `StoredValues` | Corrected: `purged` beside the moved file was [the bug](bugs/moved-original-counts-as-deleted.md). The search has the same encodings |
 | `BackupTest`: the injected failure also hits the conditional write of entry 0 | As strict: the restore now finishes with that write |
 | `DeadlineOrderTest`: 56957ec4 removes the case that 7b6130c1 had added | Corrected: it required the order that [delayed small aggregations](bugs/aggregate-waits-behind-lookups.md). The file is as before both commits. Only a manual script shows that bug |
@@ -185,6 +185,9 @@ No fault test's limits, timing or seeds were loosened. These changes alter what 
 | Overload: `LargeStatementGenerator`, `LargeStatementSession` and `Options` have 22 kinds instead of 13 | Wider. Each former kind is drawn less often, and a seed gives another sequence. `--large-kinds` selects the former ones |
 | Overload: `OverloadRun` drops the sessions' materialized views before the last cancellation | Limit of that new kind, for [the same reason as compaction](#the-idle-check). The checks and their limits are unchanged |
 | `SimulatedCluster`, `SimulatedTaskService`, `PlanGenerator`, `Row`, `SpooledResultSimulationTest`: a write with returned rows | Stricter: one more invariant and scenario. The former scenario keeps its 400 seeds and required events |
+| `DrainTest`: the drain must wait for an idle client only if its result has no spool | Corrected: waiting beside a spool was [the bug](bugs/idle-cursor-blocks-drain.md). The former assertions run with `wharf.result_spool_limit = 0`, and both cases must return every row |
+| `SlowValidationTest`, itself new: its interceptor runs one insert at a time | As strict: the delay of each read and the assertions are the same |
+| `SourceReadTest`, itself new: a long copy must also block an ALTER. `HeapBudgetTest` also checks heaps below 4 GiB. `wide_plans_crash_coordinator.py` has one more query | Stricter |
 | `expected.tsv`: 14 expected failures now pass | Stricter. Each new expected failure is a new script, and has a line in the README |
 | `paused_committer_blocks_reads.py` shares `_paused_committer.py` | As strict: the same pause, 50 reads and timeout, and it must now pass |
 | `changed_file_is_not_recognized.py`: the control fails at a refusal | The restoration that the preceding section names |
@@ -193,9 +196,12 @@ The other files keep every assertion:
 
 | Change | Files |
 |---|---|
-| New cases, and their helpers | `AccessTest`, `AdoptedColumnsTest`, `BucketSliceTest`, `CompilerWarmUpTest`, `DistinctCountTest`, `ExtendedProtocolTest`, `IcebergTest`, `IdempotencyReplayTest`, `IncrementalMaintenanceTest`, `LargeResultRecoveryTest`, `MaterializedViewTest`, `PurgeDerivedDataTest`, `RewrittenFilesTest`, `RpcNodeTest`, `S3ObjectStoreTest`, `SecondRunTest`, `SequenceRunner`, `SequenceTest`, `SpanningIndexTest`, `StoreCommandsTest`, `TableLineageTest`, `Violation`, `Warehouse`, `implicit-order.sql` |
-| New signatures, and in some also new cases | `CatchUpTest`, `ChangeEncodingTest`, `CommitRouterTest`, `CommitServiceTest`, `ForeignObjectsTest`, `PublicationsTest`, `RemoteAppendTest`, `ReservationTest`, `ReservationWaitersTest`, `SimulatedClient`, `SimulatedCoordinator`, `SurvivingObjectsTest`, `VacuumNoticeTest`, `ValidationTest` |
+| New cases, and their fixtures | `AccessTest`, `AdoptedColumnsTest`, `AdoptedLocationsTest`, `BucketSliceTest`, `CompilerWarmUpTest`, `DistinctCountTest`, `ExtendedProtocolTest`, `FileFunctionTest`, `FullStoreTest`, `IcebergTest`, `IdempotencyReplayTest`, `IncrementalMaintenanceTest`, `LargeResultRecoveryTest`, `MaterializedViewTest`, `PurgeDerivedDataTest`, `RestoreColumnLineageTest`, `RewrittenFilesTest`, `RpcNodeTest`, `S3ObjectStoreTest`, `SecondRunTest`, `SequenceRunner`, `SequenceTest`, `SpanningIndexTest`, `StoreCommandsTest`, `TableLineageTest`, `Violation`, `Warehouse`, `implicit-order.sql` |
+| New signatures, and in some also new cases | `CatchUpTest`, `ChangeEncodingTest`, `CommitRouterTest`, `CommitServiceTest`, `ForeignObjectsTest`, `PostgresResultsTest`, `PublicationsTest`, `RemoteAppendTest`, `ReservationTest`, `ReservationWaitersTest`, `SimulatedClient`, `SimulatedCoordinator`, `SurvivingObjectsTest`, `VacuumNoticeTest`, `ValidationTest` |
 | A docstring, or an extracted function | `audit_record_takes_space_of_vacuum.py`, `idle_cursor_blocks_drain.py`, `restore_matches_columns_by_name.py`, `vacuum_needs_free_space.py`, `compare.py` |
+
+Three long runs of this period **failed,** and no check was changed for them: [the history checker on 100 workers](bugs/open-purges-saturate-listings.md), [`LongHistoryTest`](history-checker.md#causes-of-failures) and
+[30 minutes of overload](overload.md#views-catalogs-files-and-grants). The overload run that passed afterward was shorter and had more cores, so it does not show that those failures are fixed.
 
 These earlier changes had no verdict by name:
 

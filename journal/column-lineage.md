@@ -33,4 +33,4 @@ Only the last was built.
   The log of a client's reload equals that of an unrelated INSERT, so no rule can accept one and refuse the other. Trusting a dropped member's declared key was rejected, since it would revive a case that was refused before.
 - A write that scans a table walks its plan once more. An UPDATE that computes a column logs that pair. Neither was measured.
 - A snapshot holds up to 131,072 pairs, a write logs up to 16,384, and the test of a computed key holds up to 256 MiB of distinct values. Beyond the first two, all columns are tested, and beyond the third the restore refuses.
-- A rebuilt table whose rows got their key through a join on another value looks like any dimension of that join, and is accepted.
+- A rebuilt table whose rows got their key through a join on another value looks like any dimension of that join. Only its column with the key's name [is then tested](bugs/restore-misses-renamed-key.md).

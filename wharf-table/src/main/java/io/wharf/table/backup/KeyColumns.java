@@ -53,10 +53,23 @@ final class KeyColumns {
    * Returns the columns of {@code table} whose values {@code column} of {@code target} may have.
    */
   List<KeyColumn> listSources(TableDefinition table, Name target, String column) {
-    return selectColumns(
-        table,
-        sourcesByColumn.computeIfAbsent(
-            new Column(target, column), _ -> allCopies.findSources(target, List.of(column))));
+    return selectColumns(table, findSources(target, column));
+  }
+
+  /** Returns whether a condition, and no copy, connects {@code field} with {@code column}. */
+  boolean isOnlyCompared(TableDefinition table, Field field, Name target, String column) {
+    List<Source> sources =
+        findSources(target, column).stream()
+            .filter(
+                source ->
+                    source.table().equals(Name.of(table)) && source.column().equals(field.name()))
+            .toList();
+    return !sources.isEmpty() && sources.stream().noneMatch(Source::isDirect);
+  }
+
+  private Set<Source> findSources(Name table, String column) {
+    return sourcesByColumn.computeIfAbsent(
+        new Column(table, column), _ -> allCopies.findSources(table, List.of(column)));
   }
 
   /**

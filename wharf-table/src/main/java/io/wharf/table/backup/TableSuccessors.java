@@ -179,9 +179,28 @@ final class TableSuccessors {
   /** A key that was assigned in {@code target} counts as computed from the copied one. */
   List<KeyColumn> listKeyColumns(ErasedTarget target) {
     boolean hasAssignedKeys = hasLaterReassignments(graph.findLaterNames(target.name()));
-    return keyColumns.listSources(table, target.name(), target.keyName()).stream()
-        .map(column -> new KeyColumn(column.field(), column.isComputed() || hasAssignedKeys))
-        .toList();
+    List<KeyColumn> sources = keyColumns.listSources(table, target.name(), target.keyName());
+    return (sources.isEmpty() ? listUnexplainedNamesake(target) : sources)
+        .stream()
+            .map(column -> new KeyColumn(column.field(), column.isComputed() || hasAssignedKeys))
+            .toList();
+  }
+
+  /**
+   * Rows can get their key from a lookup or a later UPDATE, which the lineage cannot tell from a
+   * join with a dimension. So the column of the key's name is tested, unless it was a join key for
+   * another column of {@code target}.
+   */
+  private List<KeyColumn> listUnexplainedNamesake(ErasedTarget target) {
+    Field namesake = table.findField(target.keyName());
+    if (namesake == null || !TableKeys.isKeyType(namesake.type())) {
+      return List.of();
+    }
+    boolean isJoinKey =
+        target.owner().fields().stream()
+            .anyMatch(
+                field -> keyColumns.isOnlyCompared(table, namesake, target.name(), field.name()));
+    return isJoinKey ? List.of() : List.of(new KeyColumn(namesake, false));
   }
 
   /**

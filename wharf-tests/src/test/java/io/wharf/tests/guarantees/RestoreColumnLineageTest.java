@@ -188,12 +188,29 @@ class RestoreColumnLineageTest {
     assertAcceptance();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO sales SELECT person - 41, customer FROM orders, people WHERE person = 42",
+        "INSERT INTO sales SELECT NULL, customer FROM orders; UPDATE sales SET id = 1 WHERE spare = 42"
+      })
+  void refusesRebuiltTableWhoseRowsGotTheirKeyElsewhere(String write) throws IOException {
+    runAroundBackup(
+        "|"
+            + write
+            + ";"
+            + formatRebuild("SELECT * FROM orders WHERE id = 2")
+            + "ERASE FROM sales WHERE id = 1");
+
+    assertRefusal();
+  }
+
   /** Order 1 is removed, and so is the unrelated customer 1. */
   @ParameterizedTest
   @ValueSource(
       strings = {
         COPY,
-        "INSERT INTO sales SELECT person, 2 FROM people; UPDATE sales SET spare = customer FROM orders WHERE orders.id = spare;",
+        "INSERT INTO sales SELECT person, 2 FROM people; UPDATE sales SET spare = spare + customer FROM orders WHERE orders.id = spare;",
         "INSERT INTO sales SELECT customer, id FROM orders WHERE id NOT IN (SELECT spare FROM sales);"
       })
   void acceptsRebuiltTableWithUnrelatedColumnOfKeyName(String write) throws IOException {

@@ -11,13 +11,13 @@ Its window, LIMIT or `string_agg` saw the rows sorted by their values instead of
 
 - A window without an ordering starts from the keys of its sorted input, and a LIMIT above a LIMIT counts as sorted.
 - Every caller first turns streamed orders into keys.
-- An operand that depends on the order of a WITH query is computed once, ahead of its expression, because the binder does not have that order's keys.
+- An operand that depends on the order of a WITH query becomes a WITH query itself, because the binder does not have that order's keys. The optimizer then breaks its ties.
 
 That comparison's generator then still found two causes in `OrderKeys`, which are fixed too. An array lost its order after rows without unique keys, such as a recursion's, so those rows are now numbered.
 And the consumer of a window could order the ties of a sort differently from the window, so the window now numbers its rows.
 
-**Regression.** The first version did that for every operand that read an ordered WITH query, even with an ORDER BY of its own. A second test then got 22012 for a division that a CASE guarded.
+**Regression.** The first version computed every operand that read an ordered WITH query ahead of its expression. A second test then got 22012 for a division that a CASE guarded, and still did once that was limited to operands which depend on the order.
 
-**Cost.** Such an operand can fail for a row that its CASE would have skipped, as operands with nested subqueries already could. The two row numbers were not measured.
+**Cost.** The two row numbers were not measured.
 
 **Test.** The cases of repeated subqueries and arrays of `implicit-order.sql`, which also run on PostgreSQL.

@@ -108,6 +108,7 @@ SELECT nullif((WITH worst AS (SELECT id FROM carriers ORDER BY late_count / ship
 SELECT nullif((WITH RECURSIVE r(n) AS (SELECT '3'::text::int UNION ALL SELECT n - 1 FROM r WHERE n > 1) SELECT string_agg(n::text, '') FROM r), ''); -- rows: 321
 SELECT (WITH worst AS (SELECT id FROM (SELECT id FROM carriers WHERE shipment_count = k.n ORDER BY late_count DESC LIMIT 2) s LIMIT 1) SELECT id FROM worst WHERE EXISTS (TABLE worst)) FROM (VALUES (10)) k(n); -- rows: 2
 WITH tiers(bound) AS (VALUES (5), (6), (20)) SELECT count(CASE WHEN id > 1 THEN nullif((SELECT bound FROM tiers WHERE bound >= 10 / (id - 1) ORDER BY bound LIMIT 1), 0) END) FROM carriers; -- rows: 2
+WITH tiers(bound) AS (VALUES (20), (5), (6)) SELECT sum(CASE WHEN id > 1 THEN nullif((SELECT bound FROM tiers WHERE bound >= 10 / (id - 1) LIMIT 1), 0) END) FROM carriers; -- rows: 40
 DELETE FROM carriers WHERE id = nullif((SELECT id FROM (SELECT id, row_number() OVER () AS n FROM (SELECT id FROM carriers ORDER BY late_count / shipment_count DESC) sorted) ranked WHERE n = 1), 0) RETURNING id; -- rows: 2
 
 -- case: an array keeps its order after a recursion or a sorted subquery, and so do the ties that a window saw

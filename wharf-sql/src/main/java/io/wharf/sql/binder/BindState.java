@@ -43,7 +43,8 @@ final class BindState {
   private final AccessChecker access;
   private final boolean executes;
   private final VariableAllocator variables = new VariableAllocator(0);
-  private final SharedOperands sharedOperands = new SharedOperands(variables, this::addExpressions);
+  private final SharedOperands sharedOperands =
+      new SharedOperands(variables, this::allocateCteId, this::addExpressions);
   private final CatalogColumns catalogColumns = new CatalogColumns();
   private final Map<AggregateCall, Query.SetOperation> setOperationsByCount = new HashMap<>();
   private int nextScanId;

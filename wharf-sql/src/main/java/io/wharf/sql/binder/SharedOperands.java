@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntConsumer;
+import java.util.function.IntSupplier;
 import java.util.function.UnaryOperator;
 
 /**
@@ -32,14 +33,17 @@ final class SharedOperands {
   private static final int MAX_REPEATED_NODE_COUNT = 1_000_000;
 
   private final VariableAllocator variables;
+  private final IntSupplier cteIdAllocator;
   private final IntConsumer nodeListener;
   private final Map<Variable, Expression> definitions = new HashMap<>();
   private long repeatedNodeCount;
 
   /** {@code nodeListener} gets each number of repeated nodes. */
-  SharedOperands(VariableAllocator variables, IntConsumer nodeListener) {
+  SharedOperands(
+      VariableAllocator variables, IntSupplier cteIdAllocator, IntConsumer nodeListener) {
     this.nodeListener = nodeListener;
     this.variables = variables;
+    this.cteIdAllocator = cteIdAllocator;
   }
 
   /** Returns an equivalent of {@code operand} that may occur {@code useCount} times. */
@@ -50,7 +54,7 @@ final class SharedOperands {
     // A subquery that stays in its expression is evaluated only for the rows that reach it.
     Subquery repeatable =
         operand instanceof Subquery subquery
-            ? TieBreaker.findRepeatableForm(subquery, variables)
+            ? TieBreaker.findRepeatableForm(subquery, variables, cteIdAllocator)
             : null;
     if (repeatable != null) {
       countRepeatedTree(repeatable, useCount);

@@ -20,6 +20,7 @@ import io.wharf.sql.plan.VariableAllocator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +38,7 @@ public final class TieBreaker {
    * behind its guards.
    */
   public static @Nullable Subquery findRepeatableForm(
-      Subquery subquery, VariableAllocator variables) {
+      Subquery subquery, VariableAllocator variables, IntSupplier cteIdAllocator) {
     PlanNode plan = subquery.plan();
     // Repetitions of nested subqueries would multiply.
     if (subquery.test() != null || Plans.containsSubquery(plan)) {
@@ -46,12 +47,17 @@ public final class TieBreaker {
     if (Plans.isRepeatable(plan)) {
       return subquery;
     }
+    if (!isApplicable(plan) || !Plans.containsPartialExpression(plan)) {
+      return null;
+    }
     OrderKeys.Context context = new OrderKeys.Context(variables, Map.of());
-    return isApplicable(plan)
-            && Plans.containsPartialExpression(plan)
-            && !observesCteOrder(plan, context)
-        ? new Subquery(subquery.kind(), rewriteInOrder(plan, context), null, subquery.type())
-        : null;
+    // CteResolver makes the copies of a WITH query agree, after it has resolved those within it.
+    PlanNode repeatable =
+        observesCteOrder(plan, context)
+            ? new PlanNode.CteReference(
+                cteIdAllocator.getAsInt(), plan, mapAll(plan.outputs(), context::duplicate))
+            : rewriteInOrder(plan, context);
+    return new Subquery(subquery.kind(), repeatable, null, subquery.type());
   }
 
   /** The order of a WITH query has keys only after {@link CteResolver}. */

@@ -5,5 +5,5 @@
 - **Cause:** it looked like a file from before `last_hub` was added.
 - **Fix:** `ShiftedNames` records `hub` as a former name of `last_hub`, so the file is refused as after RENAME COLUMN.
 - **Rejected:** refusing every file that lacks a last column of a copy, which is ordinary.
-- **Left:** the name is recorded only for a column that CREATE TABLE AS copies unchanged. An INSERT into an existing table records none.
+- **Left:** the name is recorded only for a column that CREATE TABLE AS copies unchanged. An INSERT into an existing table records none, so `inserted_copy_loads_wrong_column.py` is expected to fail.
 - **Test:** `AdoptedColumnsTest.refusesNameThatCopyGaveToEarlierColumn`.

@@ -24,4 +24,4 @@ One marker is a testable hash of a single row, which outlasts a purge like a tom
 
 **Left.** An output that holds a tenth of an input, in a statement of its own, has the same rows as a new file that repeats a tenth of it, which must be added. Files that earlier releases adopted have no markers.
 
-**Test.** `RewrittenFilesTest.refusesCompactedFileWithFewLiveRows` and the two tests after it. `divided_compaction_doubles_rows.py` is expected to fail.
+**Test.** `RewrittenFilesTest.refusesCompactedFileWithFewLiveRows` and the two tests after it. `divided_compaction_doubles_rows.py` is expected to fail. So is `add_files_misses_compaction_of_overlapping_batches.py`, from a later test: inputs that overlap each other look like a table whose rows repeat by chance. No fix of that was tried.

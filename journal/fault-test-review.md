@@ -160,7 +160,7 @@ This is a second model-run reading, of every changed or removed line of an exist
 
 ## The fixes after the work on many workers
 
-This is a second model-run reading, of every changed or removed line of an existing test, checker, simulation or reproduction from f9218009 to 592684d9. No test was run for it.
+This is a second model-run reading, of every changed or removed line of an existing test, checker, simulation or reproduction from f9218009 to fdef63cf. No test was run for it.
 No fault test's limits, timing or seeds were loosened. These changes alter what a test requires, or its load:
 
 | Test and change | Verdict |
@@ -188,6 +188,7 @@ No fault test's limits, timing or seeds were loosened. These changes alter what 
 | `DrainTest`: the drain must wait for an idle client only if its result has no spool | Corrected: waiting beside a spool was [the bug](bugs/idle-cursor-blocks-drain.md). The former assertions run with `wharf.result_spool_limit = 0`, and both cases must return every row |
 | `SlowValidationTest`, itself new: its interceptor runs one insert at a time | As strict: the delay of each read and the assertions are the same |
 | `SourceReadTest`, itself new: a long copy must also block an ALTER. `HeapBudgetTest` also checks heaps below 4 GiB. `wide_plans_crash_coordinator.py` has one more query | Stricter |
+| `RestoreColumnLineageTest`, itself new: in an accepted restore, the UPDATE keeps its join column in the stored value | **Narrower, as is the fix:** the former input is [a needless refusal again](bugs/restore-misses-renamed-key.md), since accepting such logs revived customers. Two new cases require those refusals |
 | `expected.tsv`: 14 expected failures now pass | Stricter. Each new expected failure is a new script, and has a line in the README |
 | `paused_committer_blocks_reads.py` shares `_paused_committer.py` | As strict: the same pause, 50 reads and timeout, and it must now pass |
 | `changed_file_is_not_recognized.py`: the control fails at a refusal | The restoration that the preceding section names |
@@ -196,7 +197,7 @@ The other files keep every assertion:
 
 | Change | Files |
 |---|---|
-| New cases, and their fixtures | `AccessTest`, `AdoptedColumnsTest`, `AdoptedLocationsTest`, `BucketSliceTest`, `CompilerWarmUpTest`, `DistinctCountTest`, `ExtendedProtocolTest`, `FileFunctionTest`, `FullStoreTest`, `IcebergTest`, `IdempotencyReplayTest`, `IncrementalMaintenanceTest`, `LargeResultRecoveryTest`, `MaterializedViewTest`, `PurgeDerivedDataTest`, `RestoreColumnLineageTest`, `RewrittenFilesTest`, `RpcNodeTest`, `S3ObjectStoreTest`, `SecondRunTest`, `SequenceRunner`, `SequenceTest`, `SpanningIndexTest`, `StoreCommandsTest`, `TableLineageTest`, `Violation`, `Warehouse`, `implicit-order.sql` |
+| New cases, and their fixtures | `AccessTest`, `AdoptedColumnsTest`, `AdoptedLocationsTest`, `BucketSliceTest`, `CompilerWarmUpTest`, `DistinctCountTest`, `ExtendedProtocolTest`, `FileFunctionTest`, `FullStoreTest`, `IcebergTest`, `IdempotencyReplayTest`, `IncrementalMaintenanceTest`, `LargeResultRecoveryTest`, `MaterializedViewTest`, `PurgeDerivedDataTest`, `RewrittenFilesTest`, `RpcNodeTest`, `S3ObjectStoreTest`, `SecondRunTest`, `SequenceRunner`, `SequenceTest`, `SpanningIndexTest`, `StoreCommandsTest`, `TableLineageTest`, `Violation`, `Warehouse`, `implicit-order.sql` |
 | New signatures, and in some also new cases | `CatchUpTest`, `ChangeEncodingTest`, `CommitRouterTest`, `CommitServiceTest`, `ForeignObjectsTest`, `PostgresResultsTest`, `PublicationsTest`, `RemoteAppendTest`, `ReservationTest`, `ReservationWaitersTest`, `SimulatedClient`, `SimulatedCoordinator`, `SurvivingObjectsTest`, `VacuumNoticeTest`, `ValidationTest` |
 | A docstring, or an extracted function | `audit_record_takes_space_of_vacuum.py`, `idle_cursor_blocks_drain.py`, `restore_matches_columns_by_name.py`, `vacuum_needs_free_space.py`, `compare.py` |
 

@@ -372,7 +372,7 @@ final class LogFollower {
 
   private Acknowledgement handlePrefetch(PrefetchManifest prefetch) {
     try {
-      log.getLogStore().getDecoder().prefetchManifest(prefetch.objectName());
+      log.prefetchManifest(prefetch.objectName());
     } catch (IOException e) {
       throw WharfException.from(e);
     }

@@ -222,6 +222,19 @@ public final class CommitLog {
     }
   }
 
+  /**
+   * Reads a manifest ahead of its entry. An entry that arrives meanwhile waits for it, since two
+   * decoded copies may not fit into the heap.
+   */
+  public void prefetchManifest(String name) throws IOException {
+    largeReplayLock.lock();
+    try {
+      getLogStore().getDecoder().prefetchManifest(name);
+    } finally {
+      largeReplayLock.unlock();
+    }
+  }
+
   private boolean isNewestEntryStored() throws IOException {
     LogPosition newest = position;
     try {

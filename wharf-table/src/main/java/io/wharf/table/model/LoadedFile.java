@@ -32,6 +32,11 @@ public record LoadedFile(
   private static final int ROW_MARKER_VERSION = 11;
   private static final int VERSION_SHIFT = 12;
 
+  /** A coordinator holds these twice for all files of a statement while it applies the commit. */
+  public LoadedFile {
+    fingerprints = new PackedDigests(fingerprints);
+  }
+
   /**
    * Returns the digest which records that directories gave {@code columnCount} columns of a content
    * their values. Equal files of different partitions share it, so a file does not look up its own.

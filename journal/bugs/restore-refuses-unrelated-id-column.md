@@ -1,4 +1,4 @@
-# A restore refused a rebuilt table whose `id` is unrelated to the erase key
+# A restore refuses a rebuilt table whose `id` is unrelated to the erase key
 
 **Found by** an independent model-run test of the second erasure fixes. It was a regression of [the archive fix](restore-misses-archive-of-rebuilt-table.md).
 
@@ -6,10 +6,8 @@
 
 **Cause.** The restore took any column with the key's name and type for the key. The lineage recorded that a write had read a table, but not which columns it had copied.
 
-**Fix.** The [column lineage](../column-lineage.md) shows that no column of `promotions` has reached the key.
+**Partly fixed.** The [column lineage](../column-lineage.md) settles the cases in which another column of the table has reached the key. If none has, as here, the restore still tests the column of that name.
 
-**Failed attempts.** None.
+**Failed attempts.** Accepting such a table [revived customers](restore-misses-renamed-key.md) whose key had come from a lookup, and so did accepting it only if that column had been compared. Both were undone, because a refusal loses nothing.
 
-**Cost.** That of the column lineage.
-
-**Test.** `RestoreColumnLineageTest.acceptsRebuiltTableWithUnrelatedColumnOfKeyName` and `restore_refuses_unrelated_id_column.py`.
+**Test.** `RestoreColumnLineageTest.acceptsRebuiltTableWithUnrelatedColumnOfKeyName` has the fixed cases. `restore_refuses_unrelated_id_column.py` is expected to fail.

@@ -56,17 +56,6 @@ final class KeyColumns {
     return selectColumns(table, findSources(target, column));
   }
 
-  /** Returns whether a condition, and no copy, connects {@code field} with {@code column}. */
-  boolean isOnlyCompared(TableDefinition table, Field field, Name target, String column) {
-    List<Source> sources =
-        findSources(target, column).stream()
-            .filter(
-                source ->
-                    source.table().equals(Name.of(table)) && source.column().equals(field.name()))
-            .toList();
-    return !sources.isEmpty() && sources.stream().noneMatch(Source::isDirect);
-  }
-
   private Set<Source> findSources(Name table, String column) {
     return sourcesByColumn.computeIfAbsent(
         new Column(table, column), _ -> allCopies.findSources(table, List.of(column)));

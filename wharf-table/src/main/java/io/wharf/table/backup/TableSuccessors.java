@@ -188,19 +188,13 @@ final class TableSuccessors {
 
   /**
    * Rows can get their key from a lookup or a later UPDATE, which the lineage cannot tell from a
-   * join with a dimension. So the column of the key's name is tested, unless it was a join key for
-   * another column of {@code target}.
+   * join with a dimension. So the column of the key's name is tested.
    */
   private List<KeyColumn> listUnexplainedNamesake(ErasedTarget target) {
     Field namesake = table.findField(target.keyName());
-    if (namesake == null || !TableKeys.isKeyType(namesake.type())) {
-      return List.of();
-    }
-    boolean isJoinKey =
-        target.owner().fields().stream()
-            .anyMatch(
-                field -> keyColumns.isOnlyCompared(table, namesake, target.name(), field.name()));
-    return isJoinKey ? List.of() : List.of(new KeyColumn(namesake, false));
+    return namesake == null || !TableKeys.isKeyType(namesake.type())
+        ? List.of()
+        : List.of(new KeyColumn(namesake, false));
   }
 
   /**

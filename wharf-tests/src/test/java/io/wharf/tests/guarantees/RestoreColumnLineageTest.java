@@ -192,6 +192,7 @@ class RestoreColumnLineageTest {
   @ValueSource(
       strings = {
         "INSERT INTO sales SELECT person - 41, customer FROM orders, people WHERE person = 42",
+        "INSERT INTO sales SELECT person - 41, customer FROM orders, people WHERE person = 42 AND customer <> orders.id",
         "INSERT INTO sales SELECT NULL, customer FROM orders; UPDATE sales SET id = 1 WHERE spare = 42"
       })
   void refusesRebuiltTableWhoseRowsGotTheirKeyElsewhere(String write) throws IOException {
@@ -210,7 +211,6 @@ class RestoreColumnLineageTest {
   @ValueSource(
       strings = {
         COPY,
-        "INSERT INTO sales SELECT person, 2 FROM people; UPDATE sales SET spare = spare + customer FROM orders WHERE orders.id = spare;",
         "INSERT INTO sales SELECT customer, id FROM orders WHERE id NOT IN (SELECT spare FROM sales);"
       })
   void acceptsRebuiltTableWithUnrelatedColumnOfKeyName(String write) throws IOException {

@@ -160,7 +160,7 @@ This is a second model-run reading, of every changed or removed line of an exist
 
 ## The fixes after the work on many workers
 
-This is a second model-run reading, of every changed or removed line of an existing test, checker, simulation or reproduction from f9218009 to fdef63cf. No test was run for it.
+This is a second model-run reading, of every changed or removed line of an existing test, checker, simulation or reproduction from f9218009 to 2ad58f0a. No test was run for it.
 No fault test's limits, timing or seeds were loosened. These changes alter what a test requires, or its load:
 
 | Test and change | Verdict |
@@ -188,7 +188,7 @@ No fault test's limits, timing or seeds were loosened. These changes alter what 
 | `DrainTest`: the drain must wait for an idle client only if its result has no spool | Corrected: waiting beside a spool was [the bug](bugs/idle-cursor-blocks-drain.md). The former assertions run with `wharf.result_spool_limit = 0`, and both cases must return every row |
 | `SlowValidationTest`, itself new: its interceptor runs one insert at a time | As strict: the delay of each read and the assertions are the same |
 | `SourceReadTest`, itself new: a long copy must also block an ALTER. `HeapBudgetTest` also checks heaps below 4 GiB. `wide_plans_crash_coordinator.py` has one more query | Stricter |
-| `RestoreColumnLineageTest`, itself new: in an accepted restore, the UPDATE keeps its join column in the stored value | **Narrower, as is the fix:** the former input is [a needless refusal again](bugs/restore-misses-renamed-key.md), since accepting such logs revived customers. Two new cases require those refusals |
+| `RestoreColumnLineageTest`, itself new: one accepted restore was changed, and then removed. `restore_refuses_unrelated_id_column.py`, also new, is expected to fail instead of passing | **Narrower, as is the fix,** which was partly undone because it revived customers. Three new cases require those refusals. [The needless refusal](bugs/restore-refuses-unrelated-id-column.md) is a known issue again, and its script is unchanged |
 | `expected.tsv`: 14 expected failures now pass | Stricter. Each new expected failure is a new script, and has a line in the README |
 | `paused_committer_blocks_reads.py` shares `_paused_committer.py` | As strict: the same pause, 50 reads and timeout, and it must now pass |
 | `changed_file_is_not_recognized.py`: the control fails at a refusal | The restoration that the preceding section names |

@@ -8,8 +8,10 @@ Heap histograms showed two copies of each file's record, and a peak of 615 MB. T
 
 **Fix.** A prefetch holds the lock of large replays, so the entry waits for it and takes its result.
 
+**Open.** The follower still exited in 1 of 4 runs with this fix, at a load average above 100. So the second copy is not the only cause, and the fix shows no gain in that script yet. No heap dump of a failing run was taken.
+
 **Failed attempt.** Storing each file's digests in an array (`PackedDigests`) was not enough: 2 of 6 runs still failed. It stays, because it halves their size. That gain was not measured by itself.
 
 **Cost.** A slow prefetch also delays other large entries. A prefetch that starts only after its entry still decodes a copy that nothing uses.
 
-**Test.** `ManifestPrefetchTest`.
+**Test.** `ManifestPrefetchTest` covers the second copy. The exit depends on timing, and has no test in CI.

@@ -1,5 +1,7 @@
 package io.wharf.table;
 
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
 import io.wharf.storage.ExternalFiles;
 import io.wharf.storage.file.DataFile;
 import io.wharf.storage.file.FileVersion;
@@ -60,6 +62,27 @@ public record ResidualCopies(
         .filter(copy -> copy.getKey().kind() != ResidualCopy.Kind.DROPPED_TABLE)
         .mapToLong(Map.Entry::getValue)
         .reduce(Long.MAX_VALUE, Math::min);
+  }
+
+  /**
+   * Throws 72000 if {@code changes} list a dropped table that has expired since they were planned.
+   * Its collection may have ended, after which the entry would reopen purged batches.
+   */
+  public static void requireRetainedTables(Snapshot snapshot, List<Change> changes) {
+    for (Change change : changes) {
+      if (change instanceof Change.AddResidualCopies added
+          && added.copies().stream().anyMatch(copy -> isExpiredTable(snapshot, copy))) {
+        throw new WharfException(
+            SqlState.SNAPSHOT_TOO_OLD, "a dropped table expired during the purge's completion");
+      }
+    }
+  }
+
+  /** Returns whether {@code copy} is a dropped table without a retained version. */
+  public static boolean isExpiredTable(Snapshot snapshot, ResidualCopy copy) {
+    return copy.kind() == ResidualCopy.Kind.DROPPED_TABLE
+        && (snapshot.getDroppedTables().findEntry(copy.parseDroppedTableId()) == null
+            || snapshot.isExpiredTable(copy.parseDroppedTableId()));
   }
 
   /** Returns whether {@code location} is the original of a file that has left some table. */

@@ -244,7 +244,7 @@ public final class Purger {
     return retryAfterExpiry(() -> attemptCollection(tableId, retention, dryRun));
   }
 
-  /** A concurrent collection can expire the log entries that {@code collection} is reading. */
+  /** A concurrent collection can expire the log entries or dropped tables that this one reads. */
   private static <T> T retryAfterExpiry(Supplier<T> collection) {
     for (int attempt = 1; ; attempt++) {
       try {
@@ -640,7 +640,10 @@ public final class Purger {
   /** Throws 55000 if the oldest batch stays rewritten, so that the next attempt backs off. */
   private void completeTablePurges(long tableId, long nowMillis) {
     Optional<Long> oldestBatch = findOldestRewrittenBatch(tableId);
-    completePurges(OptionalLong.of(tableId), GarbageCollector.DEFAULT_RETENTION, nowMillis);
+    retryAfterExpiry(
+        () ->
+            completePurges(
+                OptionalLong.of(tableId), GarbageCollector.DEFAULT_RETENTION, nowMillis));
     if (oldestBatch.isPresent() && oldestBatch.equals(findOldestRewrittenBatch(tableId))) {
       throw createOlderTransactionError();
     }
@@ -801,6 +804,11 @@ public final class Purger {
     MaintenanceCommits.retryWhileSuperseded(
         "PURGE",
         new Cancellation(Duration.ZERO),
-        () -> MaintenanceCommits.tryCommit(commits, commits.getFreshSnapshot(), "PURGE", steps));
+        () -> {
+          Snapshot snapshot = commits.getFreshSnapshot();
+          // Only a new plan can pass the validator then.
+          ResidualCopies.requireRetainedTables(snapshot, List.of(steps));
+          return MaintenanceCommits.tryCommit(commits, snapshot, "PURGE", steps);
+        });
   }
 }

@@ -7,6 +7,7 @@ import io.wharf.storage.file.DeletionVector;
 import io.wharf.storage.file.FileVersion;
 import io.wharf.table.Environment;
 import io.wharf.table.InlineFiles;
+import io.wharf.table.ResidualCopies;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
 import io.wharf.table.format.ChangeCodec;
@@ -227,6 +228,7 @@ public final class Validator {
     }
     pass.runStep(
         () -> CatalogRead.requireAll(submission.catalogReads, pass.rebase.getChanges(), snapshot));
+    pass.runStep(() -> ResidualCopies.requireRetainedTables(snapshot, pass.rebase.getChanges()));
     if (pass.failure == null) {
       submission.rebase = pass.rebase;
     } else if (pass.failure instanceof DeferredException deferral) {

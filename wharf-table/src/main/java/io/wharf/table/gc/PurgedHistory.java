@@ -67,11 +67,7 @@ public final class PurgedHistory {
         .getSequences(ResidualCopies.DROPPED_TABLES_ID)
         .keySet()
         .stream()
-        .filter(copy -> copy.kind() == ResidualCopy.Kind.DROPPED_TABLE)
-        .filter(
-            copy ->
-                snapshot.getDroppedTables().findEntry(copy.parseDroppedTableId()) == null
-                    || snapshot.isExpiredTable(copy.parseDroppedTableId()))
+        .filter(copy -> ResidualCopies.isExpiredTable(snapshot, copy))
         .toList();
   }
 

@@ -2,9 +2,15 @@ package io.wharf.tests.guarantees;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.wharf.tests.guarantees.InProcessCluster.Pause;
+import io.wharf.tests.guarantees.InProcessCluster.StoreCall;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -77,6 +83,37 @@ class DroppedCopyTest {
     cluster.getPurger().purgeIfDue(System.currentTimeMillis() + Duration.ofHours(61).toMillis());
 
     assertThat(getState()).isEqualTo(expectedState);
+  }
+
+  @Test
+  void slowCompletionDoesNotListCollectedTableAgain() {
+    execute(
+        "CREATE TABLE s (id bigint); DROP TABLE s; ERASE FROM t WHERE id = 42; OPTIMIZE t PURGE");
+    Predicate<StoreCall> listsNodes =
+        call ->
+            call.nodeName().equals("coordinator-1")
+                && call.methodName().equals("list")
+                && call.objectName().equals("nodes/");
+    Pause pause = cluster.pauseNextCall(listsNodes);
+    SqlClient slowClient = cluster.connect(1);
+    CompletableFuture<Void> slowVacuum =
+        CompletableFuture.runAsync(
+            () -> slowClient.execute("VACUUM t"), Thread::startVirtualThread);
+    pause.awaitCall();
+    execute("VACUUM t; VACUUM DROPPED");
+    List<String> states = new CopyOnWriteArrayList<>(List.of(getState()));
+    cluster.setInterceptor(
+        call -> {
+          if (listsNodes.test(call)) {
+            states.add(getState());
+          }
+          return call.action().call();
+        });
+
+    pause.resume();
+    slowVacuum.join();
+
+    assertThat(states).containsOnly("purged");
   }
 
   private String getState() {

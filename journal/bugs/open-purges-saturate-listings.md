@@ -34,3 +34,7 @@ The residual copy checks remove expired dropped tables one at a time, so only th
 **Left.** Each VACUUM, and the completion of each live table, still lists about nine prefixes for each dropped table that it awaits. One listing of `data/` and `iceberg/` for all of them was not tried.
 
 **Test.** `ManyPendingPurgesTest` counts the listings, and checks that an obstructed table does not block earlier drops. No test has the sharded store's latency.
+
+## Rerun
+
+**Question.** With the shared completion, does the checker pass on 100 workers beside 2 billion rows, with its VACUUMs and its check for orphans? One machine cannot answer it, because the failure came from listings over 48 store servers.

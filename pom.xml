@@ -14,6 +14,7 @@
   </licenses>
 
   <modules>
+    <module>wharf-test-ports</module>
     <module>wharf-vector</module>
     <module>wharf-storage</module>
     <module>wharf-table</module>
@@ -108,6 +109,11 @@
       <dependency>
         <groupId>io.wharf</groupId>
         <artifactId>wharf-simulator</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.wharf</groupId>
+        <artifactId>wharf-test-ports</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

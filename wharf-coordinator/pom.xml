@@ -28,5 +28,10 @@
       <groupId>org.hdrhistogram</groupId>
       <artifactId>HdrHistogram</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.wharf</groupId>
+      <artifactId>wharf-test-ports</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

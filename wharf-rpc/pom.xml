@@ -22,5 +22,10 @@
       <groupId>com.github.ben-manes.caffeine</groupId>
       <artifactId>caffeine</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.wharf</groupId>
+      <artifactId>wharf-test-ports</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

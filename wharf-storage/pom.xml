@@ -98,5 +98,10 @@
       <version>3.5.0</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.wharf</groupId>
+      <artifactId>wharf-test-ports</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

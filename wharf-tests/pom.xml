@@ -178,5 +178,10 @@
         </exclusion>
       </exclusions>
     </dependency>
+    <dependency>
+      <groupId>io.wharf</groupId>
+      <artifactId>wharf-test-ports</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -4,7 +4,6 @@ import datetime
 import decimal
 import os
 import pathlib
-import socket
 import subprocess
 import sys
 import tempfile
@@ -135,8 +134,7 @@ class PgBouncerTest(unittest.TestCase):
     def setUp(self):
         directory = tempfile.TemporaryDirectory()
         self.addCleanup(directory.cleanup)
-        with socket.create_server((HOST, 0)) as listener:
-            self.port = listener.getsockname()[1]
+        self.port = int(os.environ["WHARF_SPARE_PORT"])
         configuration = pathlib.Path(directory.name, "pgbouncer.ini")
         configuration.write_text(f"""
 [databases]

@@ -10,7 +10,7 @@ import psycopg
 from _store_tools import create_directory, is_listening, wait_until
 from harness import BASE_PORT, WHARF, Cluster
 
-STORE_PORT = BASE_PORT + 99
+STORE_PORT = BASE_PORT + 9
 TABLES_PER_COMMIT = 50
 
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.testports.TestPorts;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
 import java.io.IOException;
@@ -228,10 +229,7 @@ class RpcNodeTest {
 
   private RpcNode startNode(String secret, UUID warehouseId) throws IOException {
     InetAddress loopback = InetAddress.getLoopbackAddress();
-    int port;
-    try (ServerSocket socket = new ServerSocket(0, 1, loopback)) {
-      port = socket.getLocalPort();
-    }
+    int port = TestPorts.reserveRange(1);
     RpcNode node =
         new RpcNode(new NodeAddress(loopback.getHostAddress(), port), warehouseId, secret, null);
     nodes.add(node);

@@ -13,12 +13,12 @@ import io.wharf.storage.ExternalFiles;
 import io.wharf.storage.ObjectStore;
 import io.wharf.storage.S3ObjectStore;
 import io.wharf.storage.S3Options;
+import io.wharf.testports.TestPorts;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
@@ -53,14 +53,9 @@ final class StoreServerTest {
   @BeforeEach
   void startTwoShards() throws IOException {
     InetAddress loopback = InetAddress.getLoopbackAddress();
-    List<URI> urls;
-    try (var first = new ServerSocket(0, 1, loopback);
-        var second = new ServerSocket(0, 1, loopback)) {
-      urls =
-          Stream.of(first, second)
-              .map(socket -> URI.create("http://127.0.0.1:" + socket.getLocalPort()))
-              .toList();
-    }
+    int port = TestPorts.reserveRange(2);
+    List<URI> urls =
+        Stream.of(port, port + 1).map(next -> URI.create("http://127.0.0.1:" + next)).toList();
     for (URI url : urls) {
       servers.add(
           new StoreServer(

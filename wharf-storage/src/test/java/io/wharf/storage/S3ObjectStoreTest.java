@@ -11,10 +11,9 @@ import io.wharf.error.WharfException;
 import io.wharf.memory.MemoryPool;
 import io.wharf.memory.MemoryReservation;
 import io.wharf.storage.ExternalFiles.ExternalFile;
+import io.wharf.testports.TestPorts;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -58,10 +57,7 @@ class S3ObjectStoreTest extends ObjectStoreContract {
 
   @BeforeAll
   static void startServer(@TempDir Path directory) throws Exception {
-    int port;
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      port = socket.getLocalPort();
-    }
+    int port = TestPorts.reserveRange(1);
     options = createOptions(port);
     String tools =
         System.getenv().getOrDefault("WHARF_TOOLS", System.getProperty("wharf.root") + "/.tools");

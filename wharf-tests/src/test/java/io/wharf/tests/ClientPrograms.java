@@ -2,6 +2,7 @@ package io.wharf.tests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.wharf.testports.TestPorts;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -45,6 +46,8 @@ final class ClientPrograms {
                 "1",
                 "PYTHONPATH",
                 SCRIPTS.resolve("dbt/adapter").toString(),
+                "WHARF_SPARE_PORT",
+                Integer.toString(TestPorts.reserveRange(1)),
                 "NODE_PATH",
                 TOOLS.resolve("clients/lib/node_modules").toString()));
     Process process = builder.start();

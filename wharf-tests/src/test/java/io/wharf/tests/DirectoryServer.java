@@ -7,6 +7,7 @@ import com.unboundid.ldap.sdk.RDN;
 import com.unboundid.ldap.sdk.ResultCode;
 import com.unboundid.util.ssl.PEMFileTrustManager;
 import com.unboundid.util.ssl.SSLUtil;
+import io.wharf.testports.TestPorts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,7 +25,7 @@ final class DirectoryServer implements AutoCloseable {
   private static final String ADMINISTRATOR = "cn=admin," + SUFFIX;
 
   /** The port of StartTLS. The next one is that of ldaps. */
-  final int port = TestCluster.findFreePorts(2);
+  final int port = TestPorts.reserveRange(2);
 
   private final Path directory;
   private Process process;

@@ -24,6 +24,9 @@ final class ReproductionsTest {
   private static final int CONCURRENCY =
       Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 6);
 
+  /** Equals PORT_COUNT in harness.py. */
+  private static final int PORT_COUNT = 10;
+
   @TestFactory
   Stream<DynamicTest> scriptsEndAsExpected() throws IOException {
     return Files.readAllLines(SCRIPTS.resolve("expected.tsv")).stream()
@@ -41,7 +44,9 @@ final class ReproductionsTest {
                 SCRIPTS.resolve(name).toString())
             .redirectErrorStream(true);
     builder.environment().put("WHARF", ROOT.resolve("bin/wharf").toString());
-    builder.environment().put("WHARF_PORT", Integer.toString(TestCluster.findFreePorts(6)));
+    builder
+        .environment()
+        .put("WHARF_PORT", Integer.toString(TestCluster.findFreePorts(PORT_COUNT)));
     try {
       Process process = builder.start();
       String output = process.inputReader().lines().collect(Collectors.joining("\n"));

@@ -5,24 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.rpc.NodeAddress;
 import io.wharf.server.cli.WharfCommand;
+import io.wharf.testports.TestPorts;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
-import java.io.UncheckedIOException;
-import java.net.BindException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Deque;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -34,12 +28,6 @@ import java.util.stream.Stream;
 public final class TestCluster implements AutoCloseable {
   private static final int PEER_PORT_OFFSET = 1100;
   private static final int HTTP_PORT_OFFSET = 50;
-  private static final int PORT_RANGE_SIZE = 10;
-
-  /** The test JVMs share about 480 ranges, and all tests together need more. */
-  private static final int MAX_RESERVED_RANGE_COUNT = 48;
-
-  private static final Deque<ServerSocket> RESERVED_PORTS = new ArrayDeque<>();
 
   private final Path directory;
   private final int port;
@@ -189,52 +177,8 @@ public final class TestCluster implements AutoCloseable {
         .isZero();
   }
 
-  /**
-   * Returns a {@code --port} below the ephemeral range, where outgoing connections cannot take a
-   * stopped node's port. The candidates' client, HTTP and peer ranges are disjoint, and the last
-   * client port stays bound, so that other test JVMs skip a range whose nodes are not yet
-   * listening.
-   */
+  /** Returns a {@code --port}, and reserves the client, HTTP and peer ports that follow from it. */
   public static int findFreePorts(int nodeCount) {
-    assertThat(nodeCount).isLessThan(PORT_RANGE_SIZE);
-    return ThreadLocalRandom.current()
-        .ints(100_000, 1100, 3000)
-        .map(index -> index * PORT_RANGE_SIZE)
-        .filter(port -> port / HTTP_PORT_OFFSET % 2 == 0 && port / PEER_PORT_OFFSET % 2 == 0)
-        .filter(port -> tryReservePort(port + PORT_RANGE_SIZE - 1))
-        .filter(
-            port ->
-                IntStream.range(port, port + nodeCount)
-                    .allMatch(
-                        next ->
-                            isPortFree(next)
-                                && isPortFree(next + HTTP_PORT_OFFSET)
-                                && isPortFree(next + PEER_PORT_OFFSET)))
-        .findFirst()
-        .orElseThrow();
-  }
-
-  private static synchronized boolean tryReservePort(int port) {
-    try {
-      RESERVED_PORTS.add(new ServerSocket(port, 1, InetAddress.getLoopbackAddress()));
-      if (RESERVED_PORTS.size() > MAX_RESERVED_RANGE_COUNT) {
-        RESERVED_PORTS.removeFirst().close();
-      }
-      return true;
-    } catch (BindException e) {
-      return false;
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  private static boolean isPortFree(int port) {
-    try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-      return true;
-    } catch (BindException e) {
-      return false;
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    return TestPorts.reserveRanges(nodeCount, 0, HTTP_PORT_OFFSET, PEER_PORT_OFFSET);
   }
 }

@@ -17,6 +17,7 @@ import io.wharf.table.commit.CommitRequest;
 import io.wharf.table.commit.Transaction;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.ScanRead;
+import io.wharf.testports.TestPorts;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
 import java.io.IOException;
@@ -70,7 +71,8 @@ final class TestCluster implements AutoCloseable {
     /** Selects, by its content, each conditional write of this node that fails. */
     volatile Predicate<byte[]> failsWrite = _ -> false;
 
-    private final ServerSocket relay = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+    private final ServerSocket relay =
+        new ServerSocket(TestPorts.reserveRange(1), 50, InetAddress.getLoopbackAddress());
     private final List<Socket> sockets = new CopyOnWriteArrayList<>();
     private volatile CompletableFuture<Void> resumed = CompletableFuture.completedFuture(null);
     private boolean killed;
@@ -78,10 +80,8 @@ final class TestCluster implements AutoCloseable {
     private Node() throws IOException {
       address = new NodeAddress("127.0.0.1", relay.getLocalPort());
       rpc = new RpcNode(address, RpcNode.ANY_WAREHOUSE, "", null);
-      InetSocketAddress target;
-      try (ServerSocket probe = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-        target = (InetSocketAddress) probe.getLocalSocketAddress();
-      }
+      InetSocketAddress target =
+          new InetSocketAddress(InetAddress.getLoopbackAddress(), TestPorts.reserveRange(1));
       rpc.listen(target);
       Thread.startVirtualThread(() -> acceptConnections(target));
     }

@@ -9,6 +9,7 @@ import io.wharf.iceberg.IcebergImporter;
 import io.wharf.rpc.Membership;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.storage.S3Options;
+import io.wharf.testports.TestPorts;
 import io.wharf.worker.Node;
 import io.wharf.worker.NodeConfiguration;
 import io.wharf.worker.RestartCheck;
@@ -36,8 +37,8 @@ class CompilerWarmUpTest {
   private NodeConfiguration worker;
 
   @BeforeEach
-  void configureWorker() throws IOException {
-    coordinatorAddress = CompilerWarmUp.findFreeAddress();
+  void configureWorker() {
+    coordinatorAddress = new NodeAddress("127.0.0.1", TestPorts.reserveRange(1));
     worker = configureNode(new NodeAddress(coordinatorAddress.host(), 1));
   }
 

@@ -1,8 +1,7 @@
 package io.wharf.tests.differential;
 
+import io.wharf.testports.TestPorts;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,9 +24,7 @@ public final class PostgresInstance implements AutoCloseable {
   /** {@code directory} is empty, and every user can reach it. */
   public PostgresInstance(Path directory) throws IOException {
     this.directory = directory;
-    try (ServerSocket probe = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      port = probe.getLocalPort();
-    }
+    port = TestPorts.reserveRange(1);
     if (RUNS_AS_NOBODY) {
       Files.setOwner(
           directory,

@@ -19,7 +19,7 @@ import io.wharf.storage.ObjectStore;
 import io.wharf.storage.S3Options;
 import io.wharf.table.Environment;
 import io.wharf.table.log.CommitLog;
-import io.wharf.tests.TestCluster;
+import io.wharf.testports.TestPorts;
 import io.wharf.worker.Node;
 import io.wharf.worker.NodeConfiguration;
 import io.wharf.worker.Worker;
@@ -106,7 +106,7 @@ public final class InProcessCluster implements AutoCloseable {
   private final long diskCacheBytes;
   private final Coordinator[] coordinators = new Coordinator[COORDINATOR_COUNT];
   private final int workerCount;
-  private final int[] ports;
+  private final int firstPort;
   private final Map<String, Runnable> stopActions = new ConcurrentHashMap<>();
   private final int[] clientPorts = new int[COORDINATOR_COUNT];
   private final List<SqlClient> clients = new CopyOnWriteArrayList<>();
@@ -137,12 +137,7 @@ public final class InProcessCluster implements AutoCloseable {
       int workerCount)
       throws IOException {
     this.workerCount = workerCount;
-    int rangeSize = COORDINATOR_COUNT + WORKER_COUNT;
-    this.ports =
-        IntStream.generate(() -> TestCluster.findFreePorts(rangeSize))
-            .flatMap(first -> IntStream.range(first, first + rangeSize))
-            .limit(COORDINATOR_COUNT + workerCount)
-            .toArray();
+    this.firstPort = TestPorts.reserveRange(COORDINATOR_COUNT + workerCount);
     this.store = store;
     this.diskCacheBytes = diskCacheBytes;
     this.directory = directory;
@@ -369,7 +364,7 @@ public final class InProcessCluster implements AutoCloseable {
     NodeConfiguration configuration =
         new NodeConfiguration(
             getAddress(index),
-            new InetSocketAddress(InetAddress.getLoopbackAddress(), ports[index]),
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), firstPort + index),
             "",
             "",
             null,
@@ -429,7 +424,7 @@ public final class InProcessCluster implements AutoCloseable {
   }
 
   private NodeAddress getAddress(int index) {
-    return new NodeAddress("127.0.0.1", ports[index]);
+    return new NodeAddress("127.0.0.1", firstPort + index);
   }
 
   private ObjectStore createStoreView(String nodeName) {

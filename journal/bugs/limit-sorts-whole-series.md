@@ -10,6 +10,9 @@
 
 **Rejected.** Streaming such plans without a sort: a join can swap its inputs or spill at run time, and would then return other rows.
 
-**Limit.** A series is still produced whole if it descends, is not of integers, or reaches the sort through an exchange or the build side of a join.
+**Second fix.** A descending series, and one of decimals or timestamps, still had two sort keys, of which the first was computed. With a constant step, the key is now the value in the step's direction, and the threshold complements descending keys.
 
-**Test.** The series with a LIMIT in `implicit-order.sql`, and the script. `limit_sorts_descending_series.py` is expected to fail.
+**Limit.** A series is still produced whole if its step is computed or depends on the calendar, its values have over 18 digits, or it reaches the sort through an exchange or the build side of a join.
+
+**Test.** The series with a LIMIT in `implicit-order.sql`, the script, and `limit_sorts_descending_series.py`. `limit_sorts_series_with_computed_step.py` is expected to fail.
+The longest series run only on Wharf: PostgreSQL stores all values of a series in FROM, which took minutes.

@@ -1,4 +1,4 @@
-"""A LIMIT produces all of a descending series that a subquery filters, and so reaches a later division by zero.
+"""A LIMIT must stop a descending series that a subquery filters, before it reaches a later division by zero.
 
 Control: the series ascends.
 """

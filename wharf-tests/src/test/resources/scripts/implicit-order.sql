@@ -93,11 +93,20 @@ SELECT row_number() OVER () AS n FROM large ORDER BY n DESC LIMIT 2; -- rows: 30
 SELECT row_number() OVER (), count(*) OVER () FROM large ORDER BY 1 LIMIT 2; -- rows: 1|300000 2|300000
 SELECT n FROM (SELECT row_number() OVER () AS n FROM large) s WHERE n > 5 ORDER BY n LIMIT 2; -- rows: 6 7
 -- A LIMIT stops a long series early. Each division would fail at a later value.
-SELECT n FROM generate_series(1, 2000000000) n WHERE n NOT IN (SELECT id FROM large) AND 1 / (n - 77777777) = 0 LIMIT 2 OFFSET 1; -- rows: 300002 300003
 SELECT x, n FROM (SELECT x, generate_series(1, 1000000000) AS n FROM (VALUES (9), (4)) v(x)) s WHERE 1 / (n - 77777777) = 0 LIMIT 2; -- rows: 9|1 9|2
 SELECT x, n FROM (SELECT x, generate_series(1, x) AS n FROM (VALUES (100000), (3), (200000)) v(x)) s LIMIT 6 OFFSET 99999; -- rows: 100000|100000 3|1 3|2 3|3 200000|1 200000|2
+SELECT n FROM generate_series(1, 500000) n ORDER BY n DESC LIMIT 2; -- rows: 500000 499999
+SELECT x, n FROM (SELECT x, generate_series(200000, 1, -1) AS n FROM (VALUES (1), (NULL), (2)) v(x)) s ORDER BY x DESC, n DESC LIMIT 2 OFFSET 199999; -- rows: NULL|1 2|200000
 SELECT n FROM generate_series(500000, 1, -1) n ORDER BY n LIMIT 2; -- rows: 1 2
 SELECT x, n FROM (SELECT x, generate_series(1, 200000) AS n FROM (VALUES (2), (NULL), (1)) v(x)) s ORDER BY x NULLS FIRST, n LIMIT 2 OFFSET 199999; -- rows: NULL|200000 1|1
+
+-- Wharf-only case: a LIMIT stops a long series that a subquery filters
+-- PostgreSQL first stores all values of a series in FROM, here tens of gigabytes.
+CREATE TABLE large AS SELECT id FROM generate_series(1, 300000) id;
+SELECT n FROM generate_series(1, 2000000000) n WHERE n NOT IN (SELECT id FROM large) AND 1 / (n - 77777777) = 0 LIMIT 2 OFFSET 1; -- rows: 300002 300003
+SELECT n FROM generate_series(2000000000, 1, -1) n WHERE n - 1999700000 NOT IN (SELECT id FROM large) AND 1 / (n - 77777777) = 0 LIMIT 2 OFFSET 1; -- rows: 1999699999 1999699998
+SELECT n FROM generate_series(0.5, 900000000, 0.5) n WHERE n * 2 NOT IN (SELECT id FROM large) AND 1 / floor(n / 7777777 - 10)::int = 0 LIMIT 2; -- rows: 150000.5 150001.0
+SELECT to_char(t, 'YYYYMMDDHH24MISS') FROM generate_series(timestamp '2030-01-01', '1970-01-01', interval '-1 second') t WHERE extract(second FROM t)::int NOT IN (SELECT id FROM large) AND 1 / (extract(year FROM t)::int - 1980) = 0 LIMIT 1 OFFSET 1; -- rows: 20291231235900
 
 -- case: a repeated subquery keeps the order that its windows, limits and aggregates see
 CREATE TABLE carriers (id integer, late_count float8, shipment_count integer);

@@ -7,6 +7,9 @@ import io.wharf.sql.plan.Assignment;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.SortKey;
 import io.wharf.sql.plan.Variable;
+import io.wharf.type.PhysicalType;
+import io.wharf.type.Type;
+import io.wharf.type.TypeKind;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchSink;
 import io.wharf.vector.ColumnVector;
@@ -19,11 +22,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Lets a series skip the values that cannot change the top-N that consumes it. The leading sort
- * keys are ascending integer columns of the series, and the last of them is its value. It serves
- * one run of the sort. Thread-safe.
+ * keys are numbers or timestamps among the series' columns, and the last of them is its value. It
+ * serves one run of the sort. Thread-safe.
  *
  * <p>Invariant: the sort has received at least {@code rowLimit} rows whose keys are at most the
- * threshold.
+ * threshold. A descending key is stored as its bitwise complement.
  */
 public final class SeriesThreshold {
   private final PlanNode.Series series;
@@ -31,15 +34,23 @@ public final class SeriesThreshold {
   private final int[] sortColumns;
   private final int[] seriesColumns;
 
+  /** For each key, all ones if it descends, and 0 otherwise. */
+  private final long[] directionMasks;
+
   /** Null until the sort has enough rows. */
   private final AtomicReference<long @Nullable []> threshold = new AtomicReference<>();
 
   private SeriesThreshold(
-      PlanNode.Series series, long rowLimit, int[] sortColumns, int[] seriesColumns) {
+      PlanNode.Series series,
+      long rowLimit,
+      int[] sortColumns,
+      int[] seriesColumns,
+      long[] directionMasks) {
     this.series = series;
     this.rowLimit = rowLimit;
     this.sortColumns = sortColumns;
     this.seriesColumns = seriesColumns;
+    this.directionMasks = directionMasks;
   }
 
   /** Returns null unless the first {@code rowLimit} rows of {@code sort} follow a series' order. */
@@ -49,7 +60,7 @@ public final class SeriesThreshold {
     List<Variable> seriesKeys = new ArrayList<>();
     for (SortKey key : sort.keys()) {
       Variable source = series == null ? null : traceColumn(sort.input(), key.variable());
-      if (series == null || source == null || key.descending() || !source.type().isInteger()) {
+      if (series == null || source == null || !isSupportedKey(source.type())) {
         return null;
       }
       sortKeys.add(key.variable());
@@ -59,10 +70,18 @@ public final class SeriesThreshold {
             series,
             rowLimit,
             Batches.findIndexes(sortKeys, sort.input().outputs()),
-            Batches.findIndexes(seriesKeys, series.outputs()));
+            Batches.findIndexes(seriesKeys, series.outputs()),
+            sort.keys().stream().mapToLong(sortKey -> sortKey.descending() ? -1 : 0).toArray());
       }
     }
     return null;
+  }
+
+  private static boolean isSupportedKey(Type type) {
+    return type.isInteger()
+        || type.kind() == TypeKind.TIMESTAMP
+        || type.kind() == TypeKind.TIMESTAMPTZ
+        || (type.kind() == TypeKind.DECIMAL && type.getPhysicalType() == PhysicalType.LONG);
   }
 
   private static PlanNode.@Nullable Series findSeries(PlanNode node) {
@@ -112,7 +131,8 @@ public final class SeriesThreshold {
    */
   boolean excludes(Batch inputs, int row, Progression progression, long start, long end) {
     long[] limit = threshold.get();
-    if (limit == null) {
+    // A calendar step such as '1 month -29 days' is not monotonic.
+    if (limit == null || !(progression instanceof Progression.Linear)) {
       return false;
     }
     long[] leastKey = new long[limit.length];
@@ -120,7 +140,9 @@ public final class SeriesThreshold {
     if (!tryReadKey(inputs, row, seriesColumns, valueIndex, leastKey)) {
       return false;
     }
-    leastKey[valueIndex] = Math.min(readValue(progression, start), readValue(progression, end - 1));
+    long mask = directionMasks[valueIndex];
+    leastKey[valueIndex] =
+        Math.min(readValue(progression, start) ^ mask, readValue(progression, end - 1) ^ mask);
     return Arrays.compare(leastKey, limit) > 0;
   }
 
@@ -129,13 +151,13 @@ public final class SeriesThreshold {
   }
 
   /** Reads the first {@code count} of {@code columns}, and returns false if one is NULL. */
-  private static boolean tryReadKey(Batch batch, int row, int[] columns, int count, long[] key) {
+  private boolean tryReadKey(Batch batch, int row, int[] columns, int count, long[] key) {
     for (int index = 0; index < count; index++) {
       ColumnVector column = batch.getColumn(columns[index]);
       if (!(column instanceof LongColumn longs) || longs.isNull(row)) {
         return false;
       }
-      key[index] = longs.values()[row];
+      key[index] = longs.values()[row] ^ directionMasks[index];
     }
     return true;
   }

@@ -24,7 +24,9 @@ import io.wharf.sql.plan.SortKey;
 import io.wharf.sql.plan.Variable;
 import io.wharf.sql.plan.VariableAllocator;
 import io.wharf.type.Type;
+import io.wharf.type.TypeKind;
 import io.wharf.type.Value;
+import io.wharf.vector.Ordering;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -213,8 +215,10 @@ final class OrderKeys {
     if (!input.isUnique) {
       return input;
     }
-    if (countsUp(series)) {
-      return input.append(createOrdered(input.plan, List.of(series.value())), input.plan);
+    int stepSign = computeStepSign(series);
+    if (stepSign != 0) {
+      SortKey key = new SortKey(series.value(), stepSign < 0, false);
+      return input.append(new Keyed(input.plan, List.of(key), 1, true), input.plan);
     }
     Variable ascending = context.duplicate(series.value());
     PlanNode plan =
@@ -225,12 +229,25 @@ final class OrderKeys {
     return input.append(new Keyed(plan, keys, keys.size(), true), plan);
   }
 
-  private static boolean countsUp(Series series) {
-    return series.input() instanceof Project project
-        && series.step().type().isInteger()
-        && Plans.indexByVariable(project.assignments()).get(series.step())
-            instanceof Constant(var _, Value.LongValue(long step))
-        && step > 0;
+  /** Returns 0 unless the step is a constant that is known to be positive or negative. */
+  private static int computeStepSign(Series series) {
+    Expression expression =
+        series.input() instanceof Project project
+            ? Plans.indexByVariable(project.assignments()).get(series.step())
+            : null;
+    // The conversion of a number to the series' type keeps its sign.
+    if (expression instanceof Expression.Cast cast && cast.type().kind() == TypeKind.DECIMAL) {
+      expression = cast.operand();
+    }
+    if (!(expression instanceof Constant(Type type, Value step))) {
+      return 0;
+    }
+    return switch (step) {
+      case Value.LongValue(long value) -> Long.signum(value);
+      case Value.Int128Value(long high, long low) ->
+          Integer.signum(Ordering.compareInt128(type.kind(), high, low, 0, 0));
+      case Value.NullValue _, Value.DoubleValue _, Value.BytesValue _ -> 0;
+    };
   }
 
   /** The keys are the branch's index, and then columns that the branches' own keys share. */

@@ -6,6 +6,6 @@
 - **Fix:** the planner compares the estimated sets with an eighth of the heap or of the user's limit. Above that, slices use ranges, now beside any call. Counts that ranges cannot divide are grouped by their argument first, like those of text.
 - **Rejected:** grouping every such count, which would add a scan to dashboards whose sets fit.
 - **Cost:** a second scan for the queries above that limit. The coordinator's heap stands for the workers', and a set that is underestimated eightfold can still fail.
-- **Left:** grouping sets, which a later model-run test found. By the code, the outputs of `Expand` have no estimates, so such a query seems to have too many groups for these plans.
-  Estimates would change the plans of all such queries, and were not tried. `rollup_distinct_count_does_not_spill.py` is expected to fail.
-- **Tests:** `DistinctCountTest.spillsSetsThatRangesCannotDivide`, `BucketSliceTest.dividesSetsThatExceedTheUsersMemory`.
+- **Grouping sets,** which a later model-run test found, failed too. Their keys have no estimates, so such a query seemed to have too many groups for these plans. Its total is one group in any case.
+  The columns that all sets share now have estimates, and the counts are grouped by their argument first if the sets by the shared keys exceed the limit. Estimates for the other keys were rejected, since they would change the plans of all such queries.
+- **Tests:** `DistinctCountTest.spillsSetsThatRangesCannotDivide` and `spillsSetsOfGroupingSets`, `rollup_distinct_count_does_not_spill.py`, `BucketSliceTest.dividesSetsThatExceedTheUsersMemory`.

@@ -1,4 +1,4 @@
-"""A large count(DISTINCT) under ROLLUP fails with 53200, because one task holds the whole set of the total.
+"""A large count(DISTINCT) under ROLLUP must spill, instead of holding the whole set of the total in one task.
 
 Control: the same rows come from a UNION ALL of two aggregations.
 """

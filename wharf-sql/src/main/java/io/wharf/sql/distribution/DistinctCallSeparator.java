@@ -4,6 +4,7 @@ import static io.wharf.sql.collection.Lists.concatenate;
 import static io.wharf.sql.collection.Lists.mapAll;
 
 import io.wharf.sql.function.AggregateFunction;
+import io.wharf.sql.optimizer.CardinalityEstimator;
 import io.wharf.sql.optimizer.OptimizerContext;
 import io.wharf.sql.optimizer.Plans;
 import io.wharf.sql.optimizer.Reaggregation;
@@ -44,15 +45,18 @@ final class DistinctCallSeparator {
   static @Nullable PlanNode trySeparate(
       Aggregate aggregate,
       Predicate<Aggregate> hasOversizedSets,
+      long maxSetBytes,
       OptimizerContext context,
       DynamicFilterPlanner dynamicFilters) {
     if (aggregate.calls().stream().noneMatch(call -> needsGrouping(call) || call.isDistinctCount())
         || !FastPath.SEPARATE_DISTINCT_CALLS.admits(
-            context.getEstimator().estimateRowCount(aggregate.input()))
-        || !DistinctSplitter.hasFewGroups(aggregate, context.getEstimator())) {
+            context.getEstimator().estimateRowCount(aggregate.input()))) {
       return null;
     }
-    List<AggregateCall> groupedCalls = listGroupedCalls(aggregate, hasOversizedSets);
+    List<AggregateCall> groupedCalls =
+        DistinctSplitter.hasFewGroups(aggregate, context.getEstimator())
+            ? listGroupedCalls(aggregate, hasOversizedSets)
+            : listCallsOfOversizedTotals(aggregate, maxSetBytes, context.getEstimator());
     if (groupedCalls.isEmpty()) {
       return null;
     }
@@ -144,6 +148,35 @@ final class DistinctCallSeparator {
     return calls.isEmpty() && hasOversizedSets.test(aggregate)
         ? aggregate.calls().stream().filter(AggregateCall::isDistinctCount).toList()
         : calls;
+  }
+
+  /**
+   * Grouping sets may have many groups, and yet a total whose values exceed {@code maxSetBytes}.
+   * Only the keys that all sets share have estimates, and only those divide every total.
+   */
+  private static List<AggregateCall> listCallsOfOversizedTotals(
+      Aggregate aggregate, long maxSetBytes, CardinalityEstimator estimator) {
+    if (!isExpanded(aggregate.input())) {
+      return List.of();
+    }
+    List<Variable> sharedKeys =
+        aggregate.keys().stream()
+            .filter(key -> Double.isFinite(estimator.multiplyDistinctCounts(List.of(key))))
+            .toList();
+    Aggregate totals = new Aggregate(aggregate.input(), sharedKeys, aggregate.calls(), Step.SINGLE);
+    return DistinctSplitter.hasFewGroups(totals, estimator)
+            && DistinctSplitter.estimateSetBytes(totals, estimator) > maxSetBytes
+        ? aggregate.calls().stream()
+            .filter(call -> needsGrouping(call) || call.isDistinctCount())
+            .toList()
+        : List.of();
+  }
+
+  /** An empty grouping set adds a union with one row of NULLs. */
+  private static boolean isExpanded(PlanNode node) {
+    return node instanceof PlanNode.Expand
+        || ((node instanceof Project || node instanceof PlanNode.UnionAll)
+            && isExpanded(PlanNodes.getChildren(node).getFirst()));
   }
 
   private static boolean needsGrouping(AggregateCall call) {

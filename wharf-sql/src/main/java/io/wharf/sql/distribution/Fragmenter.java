@@ -121,7 +121,7 @@ final class Fragmenter {
       case Aggregate aggregate -> {
         PlanNode separated =
             DistinctCallSeparator.trySeparate(
-                aggregate, this::hasOversizedSets, context, dynamicFilters);
+                aggregate, this::hasOversizedSets, maxSetBytes, context, dynamicFilters);
         yield separated != null
             ? distribute(separated)
             : List.of(distributeAggregate(aggregate, distribute(aggregate.input())));

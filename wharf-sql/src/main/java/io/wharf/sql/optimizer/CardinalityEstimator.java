@@ -229,7 +229,10 @@ public final class CardinalityEstimator {
         yield inputRowCount;
       }
       case Aggregate aggregate -> Math.min(inputRowCount, multiplyDistinctCounts(aggregate.keys()));
-      case Expand expand -> inputRowCount * expand.projections().size();
+      case Expand expand -> {
+        defineColumns(PredicatePushdown.findCommonColumns(expand));
+        yield inputRowCount * expand.projections().size();
+      }
       case Join join -> estimateJoin(join);
       case Limit limit -> Math.min(inputRowCount, (double) RowLimit.of(limit).count());
       case PlanNode.Recursion recursion ->

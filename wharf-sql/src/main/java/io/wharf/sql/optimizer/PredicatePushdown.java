@@ -198,7 +198,7 @@ final class PredicatePushdown {
         && nodeCount > ExpressionAnalysis.countNodes(original);
   }
 
-  private static List<Assignment> findCommonColumns(Expand expand) {
+  static List<Assignment> findCommonColumns(Expand expand) {
     List<Assignment> common = new ArrayList<>();
     for (int index = 0; index < expand.outputs().size(); index++) {
       int columnIndex = index;

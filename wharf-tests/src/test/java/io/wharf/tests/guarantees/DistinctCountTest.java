@@ -39,6 +39,39 @@ class DistinctCountTest extends InProcessClusterTest {
           count(DISTINCT x), count(DISTINCT -x) FILTER (WHERE amount < 50), count(*) | 1500000 750000 1500000
           """)
   void spillsSetsThatRangesCannotDivide(String selectList, String expected) {
+    SqlClient limited = createTableAndLimitedUser();
+
+    assertThat(limited.query("SELECT %s FROM s".formatted(selectList))).isEqualTo(expected);
+    limited.execute(
+        "CREATE TABLE result AS SELECT to_json(q)::text FROM (SELECT %s FROM s) q"
+            .formatted(selectList));
+  }
+
+  @Test
+  void spillsSetsOfGroupingSets() {
+    SqlClient limited = createTableAndLimitedUser();
+    String query = "SELECT nullif(amount %% 2, 1), %s FROM s GROUP BY %s ORDER BY 2, 1";
+    String rollup = "ROLLUP (nullif(amount % 2, 1))";
+
+    assertThat(limited.query(query.formatted("count(DISTINCT shipped_at), sum(amount)", rollup)))
+        .isEqualTo("0 750000 36750000, null 750000 37500000, null 1500000 74250000");
+    assertThat(
+            limited.query(
+                query.formatted(
+                    "count(DISTINCT x::text), count(DISTINCT x) FILTER (WHERE amount = 0), count(*)",
+                    rollup)))
+        .isEqualTo("0 750000 15000 750000, null 750000 0 750000, null 1500000 15000 1500000");
+    assertThat(
+            limited.query(
+                "SELECT count(DISTINCT x), count(*) FROM s WHERE x % 100003 <> 0 GROUP BY ROLLUP (amount)"))
+        .isEqualTo("0 0");
+    assertThat(
+            limited.query(
+                "SELECT count(*), max(n) FROM (SELECT count(DISTINCT x) AS n FROM s GROUP BY CUBE (amount, x % 1000)) q"))
+        .isEqualTo("2101 1500000");
+  }
+
+  private SqlClient createTableAndLimitedUser() {
     String userName = "user_" + getSchemaName();
     first.execute(
         "CREATE TABLE s AS SELECT i * 100003 AS x, (i % 100)::int AS amount,"
@@ -47,13 +80,7 @@ class DistinctCountTest extends InProcessClusterTest {
         "CREATE USER %s; ALTER USER %1$s SET wharf.max_memory = '8MB'".formatted(userName),
         "GRANT ALL ON SCHEMA %s TO %s; GRANT SELECT ON s TO %2$s"
             .formatted(getSchemaName(), userName));
-    SqlClient limited =
-        cluster.connect(0, "user=%s&currentSchema=%s".formatted(userName, getSchemaName()));
-
-    assertThat(limited.query("SELECT %s FROM s".formatted(selectList))).isEqualTo(expected);
-    limited.execute(
-        "CREATE TABLE result AS SELECT to_json(q)::text FROM (SELECT %s FROM s) q"
-            .formatted(selectList));
+    return cluster.connect(0, "user=%s&currentSchema=%s".formatted(userName, getSchemaName()));
   }
 
   @Test

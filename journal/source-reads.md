@@ -30,7 +30,7 @@ A change of the source's definition, its TRUNCATE and its watermark conflict as 
 ## What it costs
 
 - At the default level, two transactions that each copy one table to a temporary one and then write the other can both commit, as with a SELECT. SERIALIZABLE prevents that.
-- A long copy no longer reserves its source, because it cannot know that a later statement will replace it. So a rebuild beside writers loses its first attempt, and wins its second.
+- A long copy no longer reserves its source, because it cannot know that a later statement will replace it. So a job that does loses its first attempt beside writers, unless its copy [resembles a rebuild](bugs/first-rebuild-loses.md), and wins its second.
   `CopyHistory` lets a job's later runs on that coordinator reserve at once, although they have new sessions. Reserving in every transaction block was rejected, since dbt runs each model in one.
   The copy still reserves the source's tombstones if an erasure would abort it. That delays the erasures of keys that it does not read too.
 - REFRESH writes a table that others read, so its reads stay validated. It now always reserves them, and the stream waits for it.

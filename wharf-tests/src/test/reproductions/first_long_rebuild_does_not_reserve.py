@@ -1,4 +1,4 @@
-"""The first run of a long rebuild does not reserve its source, so a concurrent UPDATE aborts it instead of waiting.
+"""The first run of a long rebuild must reserve its source, so that a concurrent UPDATE waits instead of aborting it.
 
 Control: the transaction is SERIALIZABLE.
 """

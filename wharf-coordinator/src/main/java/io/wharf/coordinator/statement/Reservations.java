@@ -7,9 +7,13 @@ import io.wharf.coordinator.access.SessionUser;
 import io.wharf.coordinator.catalog.SnapshotCatalog;
 import io.wharf.coordinator.progress.StatementProgress;
 import io.wharf.coordinator.progress.WritePhase;
+import io.wharf.coordinator.settings.Setting;
 import io.wharf.coordinator.transaction.TransactionController;
+import io.wharf.schema.Field;
+import io.wharf.schema.Privilege;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableKind;
+import io.wharf.sql.collection.Lists;
 import io.wharf.sql.optimizer.DomainExtractor;
 import io.wharf.sql.optimizer.Plans;
 import io.wharf.sql.plan.DistributedPlan;
@@ -76,7 +80,7 @@ final class Reservations {
   /**
    * Returns what {@code write} reserves for its {@code reads}. Of the {@link SourceReads}, a first
    * attempt blocks only the DDL and the erasures that would make it fail, unless the same copy was
-   * validated last time.
+   * validated last time, or has no earlier run and {@link #resemblesRebuild}.
    */
   static List<ScanRead> selectReservedReads(PlannedWrite write, List<ScanRead> reads) {
     TransactionController transactions = write.scope().transactions();
@@ -93,7 +97,9 @@ final class Reservations {
       if (transactions.isRetryingAfterConflict()
           || transactions
               .getCopyHistory()
-              .wasValidated(SourceReads.computeCopyKey(source, target))) {
+              .predictValidation(
+                  SourceReads.computeCopyKey(source, target),
+                  resemblesRebuild(write.scope(), source, target))) {
         reserved.add(read);
       }
       if (sourceIds.add(source.id())) {
@@ -104,6 +110,33 @@ final class Reservations {
       }
     }
     return reserved;
+  }
+
+  /**
+   * Returns whether a later statement of the transaction will probably replace {@code source} by
+   * its copy {@code target}. A wrong result costs a wait or a conflict, and changes no answer.
+   */
+  private static boolean resemblesRebuild(
+      StatementScope scope, TableDefinition source, TableDefinition target) {
+    return (scope.transactions().isExplicit() || scope.session().channel().hasFollowingStatement())
+        && target.schemaName().equals(source.schemaName())
+        && collectColumnNames(target).equals(collectColumnNames(source))
+        && scope.session().user().getAuthorizer().hasGrant(source, Privilege.DELETE, null)
+        && !isDbtModel(scope, target);
+  }
+
+  private static Set<String> collectColumnNames(TableDefinition table) {
+    return Set.copyOf(Lists.mapAll(table.fields(), Field::name));
+  }
+
+  /** dbt builds each model in a transaction block, and a model may select all columns. */
+  private static boolean isDbtModel(StatementScope scope, TableDefinition target) {
+    return target.name().contains("_dbt_")
+        || scope
+            .transactions()
+            .getSettings()
+            .get(Setting.get("application_name"))
+            .startsWith("dbt");
   }
 
   /** Logs or extends the reservation, and then returns {@code write} on a newer snapshot. */

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -267,6 +268,50 @@ class SourceReadTest extends InProcessClusterTest {
     assertThat(second.tryExecute("ALTER TABLE t ADD w integer")).isEqualTo("55P03");
     assertThat(first.tryExecute("COMMIT")).isEqualTo(SUCCESS);
     assertThat(first.query("SELECT * FROM next")).isEqualTo("0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TABLE next AS TABLE t",
+        "CREATE TABLE next (LIKE t INCLUDING ALL); INSERT INTO next SELECT id, v + 0 FROM t"
+      })
+  void firstLongRebuildReservesItsSource(String copy) {
+    enlargeSource();
+
+    assertThat(runBeside(copy, WRITE, "DROP TABLE t; ALTER TABLE next RENAME TO t"))
+        .isEqualTo("55P03 00000");
+  }
+
+  @Test
+  void longFullCopyThatKeptItsSourceDoesNotReserveItAgain() {
+    enlargeSource();
+
+    assertThat(runBeside("CREATE TABLE backup_1 AS TABLE t", WRITE, "SELECT 1"))
+        .isEqualTo("55P03 00000");
+    assertThat(runBeside("CREATE TABLE backup_2 AS TABLE t", WRITE, "SELECT 1"))
+        .isEqualTo("00000 00000");
+  }
+
+  @Test
+  void longModelOfAllColumnsBuildsBesideWritesOfItsSource() {
+    enlargeSource();
+    first.execute(
+        "CREATE SCHEMA marts_%s; CREATE ROLE reader_%1$s; GRANT SELECT ON t TO reader_%1$s;"
+                .formatted(getSchemaName())
+            + "GRANT ALL ON SCHEMA %s TO reader_%1$s".formatted(getSchemaName()));
+
+    for (String copy :
+        List.of(
+            "CREATE TABLE model__dbt_tmp AS (SELECT * FROM t)",
+            "SET LOCAL application_name = 'dbt'; CREATE TABLE incremental AS (SELECT * FROM t)",
+            "CREATE TABLE marts_%s.model AS TABLE t",
+            "SET LOCAL ROLE reader_%s; CREATE TABLE extract AS TABLE t",
+            TEMPORARY_COPY)) {
+      assertThat(runBeside(copy.formatted(getSchemaName()), WRITE, "SELECT 1"))
+          .as(copy)
+          .isEqualTo("00000 00000");
+    }
   }
 
   @Test

@@ -12,5 +12,5 @@ The new tests also found that no digest had `rolcanlogin` and three other column
 
 - **Rejected:** ignoring all roles and tables that were created after the snapshot. It is simpler, but wrong for a policy with NOT. Evaluating the policy again at the commit would be exact for every form, but the leader cannot run a query.
 - **Cost:** one small query for each subquery of the policies, unless the write's condition is on the unique key alone. The second evaluation's reads are recorded too, since the statement's own may have been skipped.
-- **Remains:** a correlated subquery, or one of over 512 rows, still leaves only the unique key. Any other read of `pg_roles` still conflicts with every change of a role.
+- **Remains:** a correlated subquery [other than EXISTS](correlated-policy-conflicts.md), or one of over 512 rows, still leaves only the unique key. Any other read of `pg_roles` still conflicts with every change of a role.
 - **Tests:** `ResponsibleRoleTest`, `second_policy_makes_all_writes_conflict.py` and `unrelated_ddl_aborts_policy_writes.py`.

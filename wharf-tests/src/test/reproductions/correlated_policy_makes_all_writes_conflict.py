@@ -1,4 +1,4 @@
-"""Under a policy with a correlated subquery, the writers of different rows conflict unless their condition is on the unique key.
+"""Under a policy with a small correlated EXISTS, the writers of different rows must both commit.
 
 Control: the condition's column is the unique key.
 """

@@ -44,7 +44,8 @@ final class PolicyReads {
   /** Returns null if no condition on the row is equivalent to the policies. */
   @Nullable TableRead tryAddPolicies(PlanNode.Scan scan) {
     PolicyFilter policies = scope.catalog().getLookups().findPolicyFilter(scan);
-    DistributedPlan plan = policies == null ? null : tryPlanAdmittedRows(policies);
+    List<ScanRead> evaluationReads = new ArrayList<>();
+    DistributedPlan plan = policies == null ? null : tryPlanAdmittedRows(policies, evaluationReads);
     if (plan == null
         || plan.fragments().stream()
             .anyMatch(
@@ -52,6 +53,7 @@ final class PolicyReads {
                     PlanNodes.containsMatch(fragment.root(), PlanNode.Filter.class::isInstance))) {
       return null;
     }
+    subqueryReads.addAll(evaluationReads);
     // The optimizer removes a scan whose filter is false.
     PlanNode.Scan admitted =
         plan.reads().isEmpty() ? scan.withFilter(Expression.FALSE) : plan.reads().getFirst().scan();
@@ -74,9 +76,11 @@ final class PolicyReads {
   }
 
   /** The statement itself need not have evaluated a subquery, so its failure is no error. */
-  private @Nullable DistributedPlan tryPlanAdmittedRows(PolicyFilter policies) {
+  private @Nullable DistributedPlan tryPlanAdmittedRows(
+      PolicyFilter policies, List<ScanRead> evaluationReads) {
     try {
-      LogicalStatement.Query query = policies.tryResolveSubqueries(this::evaluateQuery);
+      LogicalStatement.Query query =
+          policies.tryResolveSubqueries(subquery -> evaluateQuery(subquery, evaluationReads));
       return query == null ? null : scope.plan(query);
     } catch (WharfException e) {
       if (e.getSqlState().isExpressionFailure()
@@ -87,7 +91,8 @@ final class PolicyReads {
     }
   }
 
-  private List<List<Value>> evaluateQuery(LogicalStatement.Query query) {
+  private List<List<Value>> evaluateQuery(
+      LogicalStatement.Query query, List<ScanRead> evaluationReads) {
     DistributedPlan plan = scope.plan(query);
     List<List<Value>> rows = new ArrayList<>();
     try (Execution execution = executor.executeQuery(scope.withoutProfiling(), plan)) {
@@ -102,7 +107,7 @@ final class PolicyReads {
                           .toList());
                 }
               });
-      subqueryReads.addAll(executor.describeReads(scope, plan, execution));
+      evaluationReads.addAll(executor.describeReads(scope, plan, execution));
     }
     return rows;
   }

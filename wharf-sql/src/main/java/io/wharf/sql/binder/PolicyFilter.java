@@ -11,6 +11,7 @@ import io.wharf.sql.plan.Expression.Subquery;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.LogicalStatement;
 import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.PlanNodes;
 import io.wharf.sql.plan.Variable;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
@@ -30,9 +31,58 @@ public record PolicyFilter(PlanNode.Scan scan, Expression condition, int nextVar
 
   /** Returns null unless {@code rows} and {@code condition} have that form. */
   static @Nullable PolicyFilter tryCreate(PlanNode rows, Expression condition, BindState state) {
-    return rows instanceof PlanNode.Scan scan && dependsOnlyOn(condition, scan.outputs())
-        ? new PolicyFilter(scan, condition, state.getNextVariableId())
+    if (!(rows instanceof PlanNode.Scan scan)) {
+      return null;
+    }
+    Expression decorrelated = decorrelateExists(condition, scan.outputs());
+    return dependsOnlyOn(decorrelated, scan.outputs())
+        ? new PolicyFilter(scan, decorrelated, state.getNextVariableId())
         : null;
+  }
+
+  /**
+   * Turns each EXISTS whose WHERE clause uses {@code row} into an ANY, whose test has those
+   * conjuncts. Other uses of {@code row} stay in the subquery's plan.
+   */
+  private static Expression decorrelateExists(Expression expression, List<Variable> row) {
+    if (!(expression instanceof Subquery subquery)) {
+      return Expressions.mapChildren(expression, child -> decorrelateExists(child, row));
+    }
+    PlanNode plan =
+        subquery.plan() instanceof PlanNode.Project project ? project.input() : subquery.plan();
+    if (subquery.kind() != Expression.SubqueryKind.EXISTS
+        || !(plan instanceof PlanNode.Filter(PlanNode input, Expression predicate))) {
+      return subquery;
+    }
+    List<Expression> correlated = new ArrayList<>();
+    List<Expression> uncorrelated = new ArrayList<>();
+    for (Expression conjunct : Expressions.splitConjuncts(predicate)) {
+      (Expressions.containsMatch(conjunct, row::contains) ? correlated : uncorrelated)
+          .add(conjunct);
+    }
+    Expression test = Expressions.combineConjuncts(correlated);
+    List<Variable> columns =
+        input.outputs().stream()
+            .filter(column -> Expressions.containsMatch(test, column::equals))
+            .toList();
+    // A computed column may be inexact, and the evaluation would round it.
+    if (correlated.isEmpty() || !columns.stream().allMatch(column -> isScanned(column, input))) {
+      return subquery;
+    }
+    PlanNode candidates =
+        Plans.selectColumns(
+            new PlanNode.Filter(input, Expressions.combineConjuncts(uncorrelated)), columns);
+    // Unlike ANY, EXISTS is never NULL.
+    return new Expression.Coalesce(
+        List.of(
+            new Subquery(Expression.SubqueryKind.ANY, candidates, test, Type.BOOLEAN),
+            Expression.FALSE),
+        Type.BOOLEAN);
+  }
+
+  private static boolean isScanned(Variable column, PlanNode plan) {
+    return PlanNodes.containsMatch(
+        plan, node -> node instanceof PlanNode.Scan && node.outputs().contains(column));
   }
 
   private static boolean dependsOnlyOn(Expression expression, List<Variable> variables) {

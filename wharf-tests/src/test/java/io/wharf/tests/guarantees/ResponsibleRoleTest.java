@@ -309,8 +309,10 @@ class ResponsibleRoleTest extends InProcessClusterTest {
           """
           pg_has_role(region, 'member') | region <> '' AND v = 7 | 40001
           pg_has_role(region, 'member') | region <> '' AND v = 8 | 40001
-          EXISTS (SELECT FROM bounds WHERE region < name) | v = 7 | 40001
-          EXISTS (SELECT FROM bounds WHERE region < name) | v = 8 | 40001
+          EXISTS (SELECT FROM bounds WHERE region < name) | v = 7 | 00000
+          EXISTS (SELECT FROM bounds WHERE region < name) | v = 8 | 00000
+          (SELECT count(*) FROM bounds WHERE region < name) > 0 | v = 7 | 40001
+          (SELECT count(*) FROM bounds WHERE region < name) > 0 | v = 8 | 40001
           region IN (SELECT name FROM bounds) | v = 7 | 00000
           region = current_user | v = 7 | 00000
           pg_has_role(region, 'member') | region = 'other' AND v = 7 | 00000
@@ -366,6 +368,52 @@ class ResponsibleRoleTest extends InProcessClusterTest {
     assertThat(user.execute("DELETE FROM t WHERE v = 7")).isOne();
     run(change);
     assertThat(user.tryExecute("COMMIT")).isEqualTo(sqlState);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          EXISTS | INSERT INTO t VALUES ('hidden', 7), (NULL, 7), ('listed', 8) | 00000
+          EXISTS | INSERT INTO t VALUES ('restricted', 7) | 00000
+          EXISTS | INSERT INTO regions VALUES ('other', 'secret', 9) | 00000
+          EXISTS | INSERT INTO t VALUES ('listed', 7) | 40001
+          EXISTS | INSERT INTO t VALUES ('unused', 7) | 40001
+          EXISTS | DELETE FROM t WHERE region = 'listed' | 40001
+          EXISTS | UPDATE t SET region = 'listed' WHERE region = 'secret' | 40001
+          EXISTS | INSERT INTO regions VALUES (':user', 'secret', 9) | 40001
+          EXISTS | UPDATE regions SET max_v = 0 WHERE name = 'listed' | 40001
+          NOT EXISTS | INSERT INTO t VALUES ('listed', 7), ('hidden', 8) | 00000
+          NOT EXISTS | INSERT INTO t VALUES ('hidden', 7) | 40001
+          NOT EXISTS | INSERT INTO t VALUES (NULL, 7) | 40001
+          NOT EXISTS | DELETE FROM regions WHERE name = 'listed' | 40001
+          """)
+  void writeUnderCorrelatedPolicyConflictsWithExactlyItsVisibleRows(
+      String operator, String change, String sqlState) {
+    run("CREATE TABLE regions (login text, name varchar(20), max_v bigint)");
+    run("GRANT SELECT ON regions TO :user; INSERT INTO t VALUES ('listed', 7), ('secret', 7)");
+    run(
+        "INSERT INTO regions VALUES (':user', 'listed', 9), (':user', 'unused', 9),"
+            + " (':user', 'restricted', 6), (':user', NULL, 9)");
+    createPolicy(
+        operator
+            + " (SELECT 1 FROM regions r WHERE r.name = t.region AND login = current_user AND v <= max_v)");
+    user.execute("BEGIN");
+    assertThat(user.execute("DELETE FROM t WHERE v = 7")).isOne();
+    run(change);
+    assertThat(user.tryExecute("COMMIT")).isEqualTo(sqlState);
+  }
+
+  @Test
+  void writeUnderLargeCorrelatedPolicyConflictsWithRowBeyondTheEvaluatedOnes() {
+    run("CREATE TABLE listed AS SELECT n FROM generate_series(1, 1000) n");
+    run("GRANT SELECT ON listed TO :user");
+    createPolicy("EXISTS (SELECT FROM listed WHERE n = v)");
+    user.execute("BEGIN", "DELETE FROM t WHERE region = 'wharf'");
+    run("INSERT INTO t VALUES ('wharf', 1000)");
+    assertThat(user.tryExecute("COMMIT")).isEqualTo("40001");
   }
 
   @Test

@@ -59,12 +59,14 @@ final class Publisher {
    * A table metadata file.
    *
    * @param pyIcebergRefusal null unless PyIceberg would misread the table
-   * @param otherReaderRefusal likewise, for every other reader
+   * @param nullCollectionRefusal null unless PyIceberg may read a NULL list or map as empty
+   * @param otherReaderRefusal null unless every other reader would misread the table
    */
   record Publication(
       String location,
       String json,
       @Nullable String pyIcebergRefusal,
+      @Nullable String nullCollectionRefusal,
       @Nullable String otherReaderRefusal) {}
 
   private record ReplacedObjects(LeaseTime deletionTime, List<String> names) {}
@@ -195,6 +197,7 @@ final class Publisher {
             directory.getUri(metadataName),
             json,
             ReaderLimits.findPyIcebergRefusal(encoder.schema(), files),
+            ReaderLimits.findNullCollectionRefusal(encoder.schema(), files),
             uuidRefusal);
     return publication;
   }

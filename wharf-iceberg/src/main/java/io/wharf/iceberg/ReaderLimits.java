@@ -130,6 +130,52 @@ final class ReaderLimits {
     return null;
   }
 
+  /**
+   * Returns why PyIceberg may read a NULL list or map of rows in {@code files} as empty, or null.
+   * Only the top-level columns of Wharf's own files have null counts.
+   */
+  static @Nullable String findNullCollectionRefusal(
+      PublishedSchema schema, List<FileVersion> files) {
+    for (Field field : schema.table.fields()) {
+      boolean isNested = hasNestedCollectionOfRows(field.type());
+      if (!isNested && !(field.nullable() && isCollectionOfRows(field.type()))) {
+        continue;
+      }
+      for (FileVersion version : files) {
+        DataFile file = version.file();
+        ColumnStatistics statistics = PackedStatistics.find(file, field);
+        boolean hasColumn =
+            file.adoption() == null
+                ? statistics != null
+                : file.adoption().fieldIds().contains(field.id());
+        if (hasColumn && (isNested || statistics == null || statistics.nullCount() != 0)) {
+          return formatRefusal(
+              schema,
+              file,
+              "may have a NULL list or map of rows in column \"%s\", which PyIceberg reads as empty: %sset the catalog property header.Wharf-Null-Collections to \"empty\" to accept that"
+                  .formatted(
+                      field.name(),
+                      isNested
+                          ? ""
+                          : "rewrite all rows with UPDATE ... SET \"%1$s\" = coalesce(\"%1$s\", '%2$s'), or "
+                              .formatted(field.name(), field.type().isList() ? "[]" : "{}")));
+        }
+      }
+    }
+    return null;
+  }
+
+  private static boolean isCollectionOfRows(Type type) {
+    return (type.isList() || type.variant() == Type.Variant.MAP)
+        && type.getChildren().getLast().type().variant() == Type.Variant.ROW;
+  }
+
+  private static boolean hasNestedCollectionOfRows(Type type) {
+    return type.getChildren().stream()
+        .anyMatch(
+            child -> isCollectionOfRows(child.type()) || hasNestedCollectionOfRows(child.type()));
+  }
+
   /** PyIceberg's Avro decoder narrows a double to a float, so also a published default. */
   private static boolean exceedsSinglePrecision(Value constant) {
     return constant instanceof Value.DoubleValue(double value)

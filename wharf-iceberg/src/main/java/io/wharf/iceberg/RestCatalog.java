@@ -46,10 +46,28 @@ public final class RestCatalog {
     this.publications = new PublicationService(commits, store, storeLocation);
   }
 
+  /**
+   * The engine that sends a request.
+   *
+   * @param userAgent the header of that name
+   * @param acceptsEmptyForNull whether its user accepts that it reads a NULL list or map as empty
+   */
+  public record Client(String userAgent, boolean acceptsEmptyForNull) {
+    /** Returns why this engine would misread {@code publication}, or null. */
+    private @Nullable String findRefusal(Publisher.Publication publication) {
+      if (!userAgent.startsWith("PyIceberg")) {
+        return publication.otherReaderRefusal();
+      }
+      return publication.pyIcebergRefusal() != null || acceptsEmptyForNull
+          ? publication.pyIcebergRefusal()
+          : publication.nullCollectionRefusal();
+    }
+  }
+
   /** Answers one request of a client that does not identify itself. */
   public Reply handleRequest(
       String method, List<String> path, @Nullable String parent, String user) {
-    return handleRequest(method, path, parent, user, "");
+    return handleRequest(method, path, parent, user, new Client("", false));
   }
 
   /**
@@ -58,10 +76,9 @@ public final class RestCatalog {
    * @param path the decoded segments after the catalog's base URI
    * @param parent the query parameter of that name, or null if it is absent
    * @param user the authenticated role
-   * @param userAgent the header of that name
    */
   public Reply handleRequest(
-      String method, List<String> path, @Nullable String parent, String user, String userAgent) {
+      String method, List<String> path, @Nullable String parent, String user, Client client) {
     if (!method.equals("GET") && !method.equals("HEAD")) {
       return createError(
           403, "ForbiddenException", "the catalog is read-only: write through Wharf's SQL port");
@@ -85,7 +102,7 @@ public final class RestCatalog {
       }
       String schemaName = path.get(2);
       if (path.size() == 5) {
-        return loadTable(authorizer, schemaName, path.get(4), testsExistence, userAgent);
+        return loadTable(authorizer, schemaName, path.get(4), testsExistence, client);
       }
       if (!isPublished(snapshot, schemaName)) {
         return createNamespaceError(schemaName);
@@ -138,7 +155,7 @@ public final class RestCatalog {
   }
 
   private Reply loadTable(
-      Authorizer user, String schemaName, String name, boolean testsExistence, String userAgent)
+      Authorizer user, String schemaName, String name, boolean testsExistence, Client client)
       throws IOException {
     Snapshot snapshot = user.snapshot();
     TableState table =
@@ -154,12 +171,7 @@ public final class RestCatalog {
     }
     Publisher.Publication publication =
         table == null ? null : publications.publishTable(table.getDefinition().id());
-    String refusal =
-        publication == null
-            ? null
-            : userAgent.startsWith("PyIceberg")
-                ? publication.pyIcebergRefusal()
-                : publication.otherReaderRefusal();
+    String refusal = publication == null ? null : client.findRefusal(publication);
     if (refusal != null) {
       throw new WharfException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, refusal);
     }

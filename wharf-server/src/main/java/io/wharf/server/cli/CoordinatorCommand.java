@@ -154,7 +154,8 @@ final class CoordinatorCommand extends NodeCommand {
                       call.pathSegments().subList(1, call.pathSegments().size()),
                       call.findQueryParameter("parent"),
                       call.user(),
-                      call.userAgent());
+                      new RestCatalog.Client(
+                          call.userAgent(), call.nullCollections().equals("empty")));
               return HttpReply.of(reply.statusCode(), "application/json", reply.body());
             }));
     return routes.stream()

@@ -57,7 +57,8 @@ final class HttpRouter {
                   .map(segment -> new QueryStringDecoder(segment).path())
                   .toList(),
               target.parameters(),
-              request.headers().get(HttpHeaderNames.USER_AGENT, ""));
+              request.headers().get(HttpHeaderNames.USER_AGENT, ""),
+              request.headers().get("Wharf-Null-Collections", ""));
     } catch (IllegalArgumentException e) {
       return HttpReply.ofText(400, "malformed request: " + e.getMessage());
     }

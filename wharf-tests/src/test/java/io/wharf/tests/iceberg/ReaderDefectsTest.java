@@ -80,12 +80,56 @@ class ReaderDefectsTest extends IcebergTestBase {
     assertThat(getLoadStatus("rates", "PyIceberg/0.11.1")).isEqualTo(200);
   }
 
+  @Test
+  void refusesPyIcebergWhileFileHasNullCollectionOfRows() throws Exception {
+    warehouse.execute(
+        "CREATE TABLE parcels (id int, tags text[]) WITH (auto_compaction = false)",
+        "INSERT INTO parcels VALUES (1, NULL)",
+        "ALTER TABLE parcels ADD items row(sku text)[], ADD labels map(text, row(sku text))",
+        "INSERT INTO parcels VALUES (2, NULL, '[]', '{}')");
+    assertThat(getLoadStatus("parcels", "PyIceberg/0.11.1")).isEqualTo(200);
+
+    for (String values : List.of("NULL, '{}'", "'[]', NULL")) {
+      warehouse.execute("INSERT INTO parcels VALUES (3, NULL, %s)".formatted(values));
+      assertThat(getLoadStatus("parcels", "PyIceberg/0.11.1")).isEqualTo(400);
+      assertThat(getLoadStatus("parcels", "PyIceberg/0.11.1", "empty")).isEqualTo(200);
+      assertThat(getLoadStatus("parcels", "Apache-HttpClient")).isEqualTo(200);
+      warehouse.execute(
+          "UPDATE parcels SET items = coalesce(items, '[]'), labels = coalesce(labels, '{}')");
+      assertThat(getLoadStatus("parcels", "PyIceberg/0.11.1")).isEqualTo(200);
+    }
+  }
+
+  @Test
+  void refusesPyIcebergCollectionsOfRowsWithoutNullCounts() throws Exception {
+    Path file = directory.resolve("crates.parquet");
+    Warehouse.executeInDuckDb("COPY (SELECT [{'sku': 'a'}] AS items) TO '%s'".formatted(file));
+    warehouse.execute(
+        "CREATE TABLE crates (items row(sku text)[]) WITH (auto_compaction = false)",
+        "ALTER TABLE crates ADD FILES '%s'".formatted(file),
+        "CREATE TABLE pallets (cargo row(items row(sku text)[]))",
+        "INSERT INTO pallets VALUES ('{\"items\": null}')");
+
+    assertThat(getLoadStatus("pallets", "PyIceberg/0.11.1")).isEqualTo(400);
+    assertThat(getLoadStatus("crates", "PyIceberg/0.11.1")).isEqualTo(400);
+    warehouse.execute("UPDATE crates SET items = coalesce(items, '[]')");
+    assertThat(getLoadStatus("crates", "PyIceberg/0.11.1")).isEqualTo(200);
+  }
+
   private static int getLoadStatus(String tableName, String userAgent) throws Exception {
+    return getLoadStatus(tableName, userAgent, "refuse");
+  }
+
+  private static int getLoadStatus(String tableName, String userAgent, String nullCollections)
+      throws Exception {
     URI uri = URI.create(warehouse.getCatalogUri() + "/v1/namespaces/public/tables/" + tableName);
     try (HttpClient client = HttpClient.newHttpClient()) {
       return client
           .send(
-              HttpRequest.newBuilder(uri).header("User-Agent", userAgent).build(),
+              HttpRequest.newBuilder(uri)
+                  .header("User-Agent", userAgent)
+                  .header("Wharf-Null-Collections", nullCollections)
+                  .build(),
               HttpResponse.BodyHandlers.discarding())
           .statusCode();
     }

@@ -11,5 +11,7 @@
   became inexact: `10 * 3` printed as `30.00000000000000000000`, and `5e9 * 5e9` failed with 22003. Existing columns would also have kept the bug. Only a scale for each value avoids both, and Parquet and Iceberg have none.
 - **No scale of 38 digits works.** A column is one Parquet DECIMAL(38, s). To tell PostgreSQL's `10.00 / 3`, which has 16 fractional digits, from each shorter literal, it needs s >= 16. To keep accepting today's integers of 29 digits, it needs s <= 9.
   A larger s would only move the bug: PostgreSQL gives `1 / 30000.0` 24 digits. The spare values of 128 bits cannot hold the remainder, because other engines read the column as a decimal. Refusing to round would refuse every stored quotient, which is ordinary use.
+- **No narrower refusal works,** so none was built. A comparison is in doubt exactly if the column equals the rounded quotient, which is also the ordinary `WHERE rate = charge / weight` after the UPDATE that stored it.
+  Refusing to store only a quotient that rounds to 6 digits or fewer would hit 0.09% of 200,000 random quotients of cents, and so nearly every bulk write. It would also leave the typed 3.333333333.
 - **Cost:** up to three more roundings for each such comparison.
 - **Tests:** `inexact-comparisons.sql`. `plain_numeric_rounds_quotient.py` is expected to fail.

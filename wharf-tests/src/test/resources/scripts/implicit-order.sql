@@ -125,3 +125,26 @@ CREATE TABLE hubs AS SELECT id FROM generate_series(1, 6) id;
 SELECT nullif((SELECT x::bigint::int FROM (SELECT unnest(ARRAY[id, 0]) AS x FROM (SELECT id FROM hubs ORDER BY id DESC) sorted) s LIMIT 1 OFFSET 2), 77); -- rows: 5
 SELECT id, (WITH w AS (SELECT string_agg(x::text, '') AS digits FROM (SELECT unnest(ARRAY[n, id]) AS x FROM (WITH RECURSIVE r(n) AS (SELECT 5 UNION ALL SELECT n - 2 FROM r WHERE n > 3) SELECT n FROM r) r) s) SELECT (SELECT digits FROM w) || (SELECT length(digits) FROM w)) FROM hubs WHERE id = 1; -- rows: 1|51314
 SELECT nullif((SELECT string_agg(x::bigint::int::text, ',') FROM (SELECT lag(x, 1, 8) OVER () AS x FROM (SELECT x FROM (VALUES (0), (5), (4), (4)) v(x) ORDER BY 1 DESC) sorted) s), ''); -- rows: 8,5,4,4
+
+-- case: a correlated subquery sees the order of a sorted input that omits its key
+CREATE TABLE parcels (id integer, status text);
+INSERT INTO parcels VALUES (1, 'new'), (2, 'new');
+CREATE TABLE scans (parcel_id integer, status text, scanned_at integer);
+INSERT INTO scans VALUES (1, 'created', 1), (1, 'delivered', 3), (1, 'sent', 2), (2, 'created', 4), (2, 'lost', 5);
+WITH newest AS MATERIALIZED (SELECT parcel_id, status FROM scans ORDER BY scanned_at DESC)
+SELECT (SELECT status FROM newest WHERE parcel_id = p.id AND status <> p.status LIMIT 1) FROM parcels p ORDER BY id; -- rows: delivered lost
+WITH newest AS MATERIALIZED (SELECT parcel_id, status FROM scans ORDER BY scanned_at DESC)
+SELECT ARRAY(SELECT status FROM newest WHERE parcel_id = p.id) FROM parcels p ORDER BY id; -- rows: {delivered,sent,created} {lost,created}
+SELECT (SELECT string_agg(status, '>') FROM (SELECT parcel_id, status FROM scans ORDER BY scanned_at DESC OFFSET 0) s WHERE parcel_id = p.id) FROM parcels p ORDER BY id; -- rows: delivered>sent>created lost>created
+SELECT (SELECT status FROM (SELECT * FROM (SELECT parcel_id, status FROM scans ORDER BY scanned_at DESC) s WHERE status <> 'lost' LIMIT 4) f WHERE parcel_id <= p.id AND status > p.status LIMIT 1) FROM parcels p ORDER BY id; -- rows: sent sent
+SELECT (SELECT status FROM (SELECT * FROM (SELECT parcel_id, status FROM scans ORDER BY scanned_at DESC) s WHERE status <> 'lost' LIMIT 4) f WHERE parcel_id <= p.id LIMIT 1) FROM parcels p ORDER BY id; -- rows: delivered created
+WITH top(v) AS (VALUES (20), (5), (6))
+SELECT l.* FROM parcels p, LATERAL (SELECT CASE WHEN id > 0 THEN nullif((SELECT v FROM (SELECT v FROM top OFFSET 1) f WHERE v >= 10 / id LIMIT 1), 0) END) l ORDER BY id; -- rows: NULL 5
+
+-- case: each grouping set sees the order of its input
+CREATE TABLE scans (parcel_id integer, hub text, scanned_at integer);
+INSERT INTO scans VALUES (1, 'C', 3), (1, 'A', 1), (1, 'B', 2), (2, 'E', 5), (2, 'D', 4);
+SELECT parcel_id, string_agg(hub, '>') FROM (SELECT * FROM scans ORDER BY scanned_at) s GROUP BY ROLLUP (parcel_id) ORDER BY 1; -- rows: 1|A>B>C 2|D>E NULL|A>B>C>D>E
+SELECT array_agg(hub) FROM (SELECT hub, parcel_id FROM scans ORDER BY scanned_at DESC) s GROUP BY GROUPING SETS (parcel_id, (parcel_id, 1 = parcel_id)) ORDER BY parcel_id; -- rows: {C,B,A} {C,B,A} {E,D} {E,D}
+SELECT (SELECT string_agg(hub, '>') FROM (SELECT * FROM scans WHERE parcel_id = id ORDER BY scanned_at) s GROUP BY ROLLUP (parcel_id) HAVING parcel_id > 0) FROM generate_series(1, 2) id ORDER BY id; -- rows: A>B>C D>E
+SELECT count(*), string_agg(hub, '>') FROM (SELECT * FROM scans WHERE hub = '' ORDER BY scanned_at) s GROUP BY CUBE (parcel_id); -- rows: 0|NULL

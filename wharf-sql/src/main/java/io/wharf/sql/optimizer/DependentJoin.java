@@ -276,7 +276,8 @@ final class DependentJoin {
     if (!carriesOrder
         && Collections.disjoint(PlanVariables.collectFree(node), outer.getVariables())
         && !Plans.containsVolatileCall(node)) {
-      return new Unnested(node, List.of(), Map.of(), Plans.findOrdering(node), false);
+      OrderedPlan ordered = OrderedPlan.exposeKeys(node);
+      return new Unnested(ordered.plan(), List.of(), Map.of(), ordered.keys(), false);
     }
     return switch (node) {
       case Filter filter -> unnestFilter(filter);

@@ -104,6 +104,7 @@ final class OrderKeys {
       case Values values -> numberValues(values);
       case Series series -> addSeriesKeys(series);
       case UnionAll union -> addBranchKeys(union, needsUnique);
+      case PlanNode.Expand expand -> addExpandKeys(expand);
       case Join join -> addJoinKeys(join, needsUnique);
       case Sort sort -> {
         Keyed input = needsUnique ? addKeys(sort.input(), true) : createUnordered(sort.input());
@@ -145,7 +146,6 @@ final class OrderKeys {
           ExternalInput _,
           CteReference _,
           PlanNode.Aggregate _,
-          PlanNode.Expand _,
           PlanNode.TopKeys _,
           PlanNode.Recursion _,
           PlanNode.WorkingTable _,
@@ -248,6 +248,28 @@ final class OrderKeys {
           Integer.signum(Ordering.compareInt128(type.kind(), high, low, 0, 0));
       case Value.NullValue _, Value.DoubleValue _, Value.BytesValue _ -> 0;
     };
+  }
+
+  /** Each copy of a row gets that row's keys, so every grouping set has the input's order. */
+  private Keyed addExpandKeys(PlanNode.Expand expand) {
+    Keyed input = addKeys(expand.input(), false);
+    if (input.orderCount == 0) {
+      return createUnordered(expand);
+    }
+    List<Expression> sources = mapAll(input.keys, SortKey::variable);
+    List<SortKey> keys =
+        mapAll(
+            input.keys,
+            key ->
+                new SortKey(context.duplicate(key.variable()), key.descending(), key.nullsFirst()));
+    return new Keyed(
+        new PlanNode.Expand(
+            input.plan,
+            mapAll(expand.projections(), row -> concatenate(row, sources)),
+            concatenate(expand.outputs(), mapAll(keys, SortKey::variable))),
+        keys,
+        input.orderCount,
+        false);
   }
 
   /** The keys are the branch's index, and then columns that the branches' own keys share. */

@@ -318,33 +318,6 @@ public final class Plans {
             });
   }
 
-  /** Returns the order of the rows of {@code node}, as far as its outputs express it. */
-  static List<SortKey> findOrdering(PlanNode node) {
-    return switch (node) {
-      case Sort sort -> sort.keys();
-      case Limit _, Project _, Barrier _ ->
-          findOrdering(PlanNodes.getChildren(node).getFirst()).stream()
-              .takeWhile(key -> node.outputs().contains(key.variable()))
-              .toList();
-      case Scan _,
-          ExternalInput _,
-          Values _,
-          PlanNode.Series _,
-          Filter _,
-          Aggregate _,
-          PlanNode.TopKeys _,
-          PlanNode.Recursion _,
-          PlanNode.WorkingTable _,
-          PlanNode.Expand _,
-          Join _,
-          Window _,
-          PlanNode.UnionAll _,
-          PlanNode.CteReference _,
-          PlanNode.ExchangeInput _ ->
-          List.of();
-    };
-  }
-
   static boolean isOrderIndependent(AggregateCall call) {
     return ORDER_INDEPENDENT_FUNCTIONS.contains(call.function())
         || ((call.function() == AggregateFunction.SUM || call.function() == AggregateFunction.AVG)

@@ -103,7 +103,8 @@ class ReaderDefectsTest extends IcebergTestBase {
   @Test
   void refusesPyIcebergCollectionsOfRowsWithoutNullCounts() throws Exception {
     Path file = directory.resolve("crates.parquet");
-    Warehouse.executeInDuckDb("COPY (SELECT [{'sku': 'a'}] AS items UNION ALL SELECT NULL) TO '%s'".formatted(file));
+    Warehouse.executeInDuckDb(
+        "COPY (SELECT [{'sku': 'a'}] AS items UNION ALL SELECT NULL) TO '%s'".formatted(file));
     warehouse.execute(
         "CREATE TABLE crates (items row(sku text)[]) WITH (auto_compaction = false)",
         "ALTER TABLE crates ADD FILES '%s'".formatted(file),

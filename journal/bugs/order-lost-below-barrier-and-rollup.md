@@ -1,0 +1,12 @@
+# Correlated subqueries and grouping sets ignored a sorted input
+
+**Found by** an independent model-run comparison with PostgreSQL. Both are gaps of [the fix of implicit order](implicit-order-lost.md), and the last release has them too.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| `(SELECT status FROM newest_first WHERE parcel_id = p.id LIMIT 1)` ignored the view's ORDER BY for all but its owner, and an UPDATE stored the wrong row. So did a MATERIALIZED WITH query, and a subquery with LIMIT or OFFSET | Two functions found a plan's order. `OrderEnforcer` saw keys that a projection omits, and added no sort. `DependentJoin` used the other function, which lost those keys | That function is deleted, and both use `OrderedPlan.exposeKeys` |
+| `string_agg` over a sorted subquery had the stored order under ROLLUP | `OrderKeys` took the repetition of rows for each set as unordered, so the sort was removed | Each copy carries its row's keys |
+
+**Cost.** The sort keys travel with those rows. Not measured.
+
+**Tests.** The last two cases of `implicit-order.sql`, which PostgreSQL confirms.

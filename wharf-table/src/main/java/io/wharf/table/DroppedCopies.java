@@ -56,6 +56,7 @@ final class DroppedCopies {
                 .collect(Collectors.toSet());
     // A compaction gives the files a new sequence.
     long firstSequence = Math.min(firstFileSequence, editor.lineage.findFillSequence(copyName));
+    List<ErasureBatch> ownBatches = editor.erasures.getOrDefault(copy.definition.id(), List.of());
     LongStream.Builder sequences = LongStream.builder();
     for (Name sourceName : sourceNames) {
       Set<Name> laterNames = editor.lineage.findTargetNames(sourceName, Kind.RENAME);
@@ -74,6 +75,7 @@ final class DroppedCopies {
             }
             batches.stream()
                 .filter(batch -> !batch.isInLiveFiles() && firstSequence <= batch.lastSequence())
+                .filter(batch -> !repeatsOnly(batch, ownBatches))
                 .filter(batch -> precedesDeadline(batch, tableId, source, editor))
                 .filter(batch -> !isDropped || wasDroppedUnder(laterNames, tableId, batch, editor))
                 .findFirst()
@@ -81,6 +83,12 @@ final class DroppedCopies {
           });
     }
     return sequences.build().min();
+  }
+
+  /** Returns whether {@code batch} is among {@code ownBatches}, or a rebuild's copy of them. */
+  private static boolean repeatsOnly(ErasureBatch batch, List<ErasureBatch> ownBatches) {
+    return ownBatches.stream().anyMatch(own -> own.originSequence() == batch.originSequence())
+        && batch.keyCount() <= ownBatches.stream().mapToLong(ErasureBatch::keyCount).sum();
   }
 
   private static List<TableDefinition> listKeyedTables(Set<Name> names, SnapshotEditor editor) {

@@ -493,12 +493,12 @@ public final class SnapshotEditor {
       advancePurge(new Change.AdvancePurge(tableId, ErasureBatch.State.REWRITTEN, sequence, 0, 0));
     } else {
       residualCopies = residualCopies.removeTable(tableId);
-      if (tracksPurges) {
-        DroppedCopies.findMissedPurge(table, this)
-            .ifPresent(
-                purgeSequence ->
-                    residualCopies = residualCopies.addCopies(entry.describeAsCopy(purgeSequence)));
-      }
+    }
+    if (tracksPurges) {
+      DroppedCopies.findMissedPurge(table, this)
+          .ifPresent(
+              purgeSequence ->
+                  residualCopies = residualCopies.addCopies(entry.describeAsCopy(purgeSequence)));
     }
   }
 

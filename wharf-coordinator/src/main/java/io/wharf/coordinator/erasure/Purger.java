@@ -394,12 +394,16 @@ public final class Purger {
             .map(change -> requireNonNull(change.tableId()))
             .filter(commits.getLastKnownSnapshot()::isExpiredTable)
             .toList();
-    return retryAfterExpiry(() -> collectExpiredTables(tableIds, changes.size()));
+    return retryAfterExpiry(() -> collectExpiredTables(tableIds, changes.size(), ownerFilter));
   }
 
-  private int collectExpiredTables(List<Long> tableIds, int requestedCount) {
-    commits.getMaintenance().collectExpiredTables(tableIds);
-    if (!tableIds.stream().allMatch(commits.getLastKnownSnapshot()::isTemporaryTable)) {
+  private int collectExpiredTables(
+      List<Long> tableIds, int requestedCount, Predicate<String> ownerFilter) {
+    Set<Long> collectedIds = new HashSet<>(tableIds);
+    collectedIds.addAll(
+        PurgedHistory.listDroppedAfterPurge(commits.getLastKnownSnapshot(), ownerFilter));
+    commits.getMaintenance().collectExpiredTables(List.copyOf(collectedIds));
+    if (!collectedIds.stream().allMatch(commits.getLastKnownSnapshot()::isTemporaryTable)) {
       commits.getMaintenance().redactLog();
     }
     removeExpiredResidualTables();

@@ -87,6 +87,24 @@ public final class PurgedHistory {
   }
 
   /**
+   * Returns the dropped tables whose owner {@code ownerFilter} accepts, and whose batches were all
+   * purged before the drop. That drop has expired their history, but no purge deletes it.
+   */
+  public static List<Long> listDroppedAfterPurge(Snapshot snapshot, Predicate<String> ownerFilter) {
+    return snapshot.getDroppedTables().listEntries().stream()
+        .filter(entry -> ownerFilter.test(entry.ownerName()))
+        .filter(
+            entry -> {
+              List<ErasureBatch> batches = snapshot.getErasures(entry.tableId());
+              return !batches.isEmpty()
+                  && batches.getLast().state() == ErasureBatch.State.PURGED
+                  && batches.getLast().purgeSequence() < entry.dropSequence();
+            })
+        .map(DroppedTables.Entry::tableId)
+        .toList();
+  }
+
+  /**
    * The purge of a temporary table concerns no other table. A purged dropped table has no files.
    */
   private static Stream<DroppedTables.Entry> streamAwaitedTables(

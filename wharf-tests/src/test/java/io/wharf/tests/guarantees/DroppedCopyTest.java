@@ -2,6 +2,7 @@ package io.wharf.tests.guarantees;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.wharf.storage.ObjectNames;
 import io.wharf.tests.guarantees.InProcessCluster.Pause;
 import io.wharf.tests.guarantees.InProcessCluster.StoreCall;
 import java.io.IOException;
@@ -57,6 +58,38 @@ class DroppedCopyTest {
     assertThat(getState()).isEqualTo("residual");
     execute("VACUUM DROPPED");
     assertThat(getState()).isEqualTo("purged");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ERASE FROM t WHERE id = 7; OPTIMIZE t PURGE; VACUUM t; CREATE TABLE rebuilt (LIKE t INCLUDING ALL); INSERT INTO rebuilt TABLE t; BEGIN; ALTER TABLE t RENAME TO s; ALTER TABLE rebuilt RENAME TO t; COMMIT",
+        "CREATE TABLE s WITH (erase_key = 'id') AS TABLE t; ERASE FROM s WHERE id = 7; OPTIMIZE s PURGE; VACUUM s"
+      })
+  void copyWithOwnPurgedBatchReopensLaterBatch(String copy) {
+    execute(copy + ";" + PURGE);
+    String query = "SELECT state FROM system.erasures ORDER BY last_sequence DESC LIMIT 1";
+    assertThat(client.query(query)).isEqualTo("purged");
+
+    execute("BEGIN; SET LOCAL wharf.ignore_erasures = on; DROP TABLE s; COMMIT");
+
+    assertThat(client.query(query)).isEqualTo("residual");
+    execute("VACUUM DROPPED");
+    assertThat(client.query(query)).isEqualTo("purged");
+  }
+
+  @Test
+  void vacuumDroppedDeletesTableWithPurgedBatch() throws IOException {
+    execute(PURGE + "; INSERT INTO t SELECT n, md5(n::text) FROM generate_series(101, 20000) n");
+    String prefix =
+        ObjectNames.getTablePrefix(
+            cluster.getCommits().getFreshSnapshot().findTable("public", "t").getDefinition().id());
+    execute("BEGIN; SET LOCAL wharf.ignore_erasures = on; DROP TABLE t; COMMIT");
+    assertThat(cluster.store.list(prefix)).isNotEmpty();
+
+    execute("VACUUM DROPPED");
+
+    assertThat(cluster.store.list(prefix)).isEmpty();
   }
 
   @Test

@@ -39,7 +39,7 @@ int open64(const char *path, int flags, ...) {
 """
 
 
-def check_vacuum(free_file_count: int) -> None:
+def check_vacuum(free_file_count: int, restarts: bool = False) -> None:
     with create_directory() as directory, Nodes(directory) as nodes:
         store, quota_file = directory / "store", directory / "quota"
         connection = start_preloaded_coordinator(nodes, LIBRARY_SOURCE, STORE=str(store), QUOTA_FILE=str(quota_file))
@@ -48,5 +48,8 @@ def check_vacuum(free_file_count: int) -> None:
         expect_equal(len(list(store.rglob("*.parquet"))), 30, "files before the VACUUM")
         file_count = sum(path.is_file() and path.parent.name != ".temporary" for path in store.rglob("*"))
         quota_file.write_bytes(bytes(file_count + free_file_count))
+        if restarts:
+            nodes.kill_all()
+            connection = start_preloaded_coordinator(nodes, LIBRARY_SOURCE, STORE=str(store), QUOTA_FILE=str(quota_file))
         expect_equal(get_sqlstate(connection, "VACUUM RETAIN '0 seconds'"), None, "SQLSTATE of VACUUM on a full store")
         expect_equal(list(store.rglob("*.parquet")), [], "files of the dropped table")

@@ -32,6 +32,7 @@ import org.slf4j.LoggerFactory;
 final class CoordinatorMembership {
   private static final Logger LOGGER = LoggerFactory.getLogger(CoordinatorMembership.class);
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+  private static final String COMMAND_TAG = "SET COORDINATORS";
 
   private final CommitLog log;
   private final CommitRuntime runtime;
@@ -125,6 +126,11 @@ final class CoordinatorMembership {
 
   /** Logs the transitions toward admission that are possible now. */
   void tryAdmission() {
+    tryAdmission(COMMAND_TAG);
+  }
+
+  /** Like {@link #tryAdmission()}, but the entries have {@code commandTag}. */
+  void tryAdmission(String commandTag) {
     while (!follower.hasStoppedReporting()) {
       Snapshot known = log.getLatest();
       Coordinators view = known.getCoordinators();
@@ -137,9 +143,10 @@ final class CoordinatorMembership {
         logView(
             known,
             view.admitJoiner(self, hasBeenAdmitted ? view.active() : configuredAddresses)
-                .forgetRemoved(this::hasExited));
+                .forgetRemoved(this::hasExited),
+            commandTag);
       } else if (!isJoining) {
-        logView(known, view.addJoiner(self).forgetRemoved(this::hasExited));
+        logView(known, view.addJoiner(self).forgetRemoved(this::hasExited), commandTag);
       } else if (log.getLatest().getCoordinators().version() == view.version()) {
         return;
       }
@@ -218,10 +225,13 @@ final class CoordinatorMembership {
   }
 
   private void logView(Snapshot known, Coordinators next) {
+    logView(known, next, COMMAND_TAG);
+  }
+
+  private void logView(Snapshot known, Coordinators next, String commandTag) {
     try {
       router.commit(
-          CommitRequest.of(
-              known.getSequence(), "SET COORDINATORS", new Change.SetCoordinators(next)));
+          CommitRequest.of(known.getSequence(), commandTag, new Change.SetCoordinators(next)));
     } catch (WharfException e) {
       // The statement that waits for the admission was not submitted, so its outcome is known.
       throw e.getSqlState() == SqlState.TRANSACTION_RESOLUTION_UNKNOWN

@@ -12,6 +12,7 @@ import io.wharf.table.log.CommitLog;
 import io.wharf.table.log.LogRedactor;
 import io.wharf.table.log.LogSummaries;
 import io.wharf.table.model.Change;
+import io.wharf.table.model.StatementSummary;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -77,6 +78,14 @@ public final class LogMaintenance {
                 router.commit(
                     CommitRequest.of(log.getLatest().getSequence(), "ARCHIVE KEYS", change)));
     nextCollection = Deadline.after(clock, FIRST_COLLECTION_DELAY);
+  }
+
+  /**
+   * Logs this coordinator's admission, if it is missing, in the space that a full store reserves
+   * for VACUUM. A start may not use that space, since repeated starts would exhaust it.
+   */
+  public void admitForVacuum() {
+    membership.tryAdmission(StatementSummary.VACUUM_TAG);
   }
 
   /** See {@link GarbageCollector#collect}. */

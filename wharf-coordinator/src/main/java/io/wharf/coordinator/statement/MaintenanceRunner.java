@@ -79,6 +79,9 @@ public final class MaintenanceRunner {
 
   Results runVacuum(StatementScope scope, BoundStatement.Vacuum vacuum) {
     prepareMaintenance(scope, "VACUUM");
+    if (!vacuum.dryRun()) {
+      commits.getMaintenance().admitForVacuum();
+    }
     if (!vacuum.dryRun() && (vacuum.onlyDropped() || vacuum.retention() != null)) {
       commitIntent(scope, Category.OVERRIDE, "VACUUM");
     }

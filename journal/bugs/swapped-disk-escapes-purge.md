@@ -20,7 +20,10 @@ A rereading found that a node which was absent during a purge, and returned on a
 
 **Cost.** A disk that is formatted at each start looks replaced, so its operator must run `forget-node --keep-directory`. Each start lists the registrations.
 
-**Left.** A directory that is moved elsewhere in its volume counts as wiped. A registration from an earlier release or a restore has no id, so a swap before the next start is missed.
-Neither leaves evidence short of [a search of the whole volume](moved-original-counts-as-deleted.md). `purge_misses_moved_node_directory.py` is expected to fail.
+**Later fix.** A directory that had left its parent counted as wiped. The node now searches its volume, nearest directories first, up to 20,000 entries, which delays only a start on an empty directory.
+A hard link to the marker beside the directory would prove its deletion by the link count. It was not built, because the example service may not write there.
 
-**Test.** `PurgeProofTest.replacedDiskStaysResidualUntilItReturns`, the three tests after it, and `purge_misses_swapped_disk.py`.
+**Left.** A directory that is archived, or moved to another volume or beyond the search, counts as wiped. The first two leave the same volume as a wipe, which must need no step.
+A registration from an earlier release or a restore has no id, so a swap before the next start is missed. `purge_misses_copied_node_directory.py` is expected to fail.
+
+**Test.** `PurgeProofTest.replacedDiskStaysResidualUntilItReturns`, the four tests after it, `purge_misses_swapped_disk.py` and `purge_misses_moved_node_directory.py`.

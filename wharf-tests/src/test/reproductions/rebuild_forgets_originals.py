@@ -20,7 +20,8 @@ def check_originals() -> None:
     with Cluster(coordinators=1, workers=1, heap="512m") as cluster, cluster.connect() as connection:
         purged_cases = []
         for case, script in SCRIPTS.items():
-            path = cluster.directory / f"{case}.parquet"
+            path = cluster.directory / "lake" / f"{case}.parquet"
+            path.parent.mkdir(exist_ok=True)
             pyarrow.parquet.write_table(pyarrow.table({"id": [1, 2]}), path)
             connection.execute(f"CREATE SCHEMA {case}; SET search_path = {case}")
             connection.execute(f"{CREATE} ALTER TABLE t ADD FILES '{path}'")

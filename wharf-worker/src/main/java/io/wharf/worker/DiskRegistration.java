@@ -6,11 +6,18 @@ import io.wharf.exec.cache.DiskCacheSweeper;
 import io.wharf.protocol.cache.LocalDirectoryId;
 import io.wharf.storage.ObjectStore;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Queue;
+import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +34,12 @@ final class DiskRegistration {
   private static final Logger LOGGER = LoggerFactory.getLogger(DiskRegistration.class);
   private static final Path MACHINE_ID_FILE = Path.of("/etc/machine-id");
   private static final int UUID_BYTES = 16;
+
+  /** A node that starts on a wiped directory serves nothing until the search has ended. */
+  private static final int MAX_SEARCHED_ENTRY_COUNT = 20_000;
+
+  /** One large directory must not use up the search. */
+  private static final int MAX_LISTED_ENTRY_COUNT = 2_000;
 
   /**
    * The content of a registration.
@@ -133,7 +146,54 @@ final class DiskRegistration {
     }
     Path parent = directory.getParent();
     try (Stream<Path> siblings = parent == null ? Stream.empty() : Files.list(parent)) {
-      return siblings.noneMatch(sibling -> previous.id().equals(readMarkedId(sibling)));
+      return siblings.noneMatch(sibling -> previous.id().equals(readMarkedId(sibling)))
+          && !searchVolume(previous.id());
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  /**
+   * Returns whether a directory of this volume has {@code id}. The search visits the nearest ones
+   * first, follows no link, and omits what it cannot read and the contents of other nodes.
+   */
+  private boolean searchVolume(UUID id) throws IOException {
+    Object device = Files.getAttribute(directory, "unix:dev");
+    Set<Path> visited = new HashSet<>(Set.of(directory));
+    Queue<Path> pending = new ArrayDeque<>(visited);
+    int remainingCount = MAX_SEARCHED_ENTRY_COUNT;
+    while (!pending.isEmpty()) {
+      Path current = pending.remove();
+      UUID currentId = readMarkedId(current);
+      if (id.equals(currentId)) {
+        return true;
+      }
+      if (remainingCount <= 0 || (currentId != null && !directory.startsWith(current))) {
+        continue;
+      }
+      List<Path> neighbors = listNeighbors(current);
+      remainingCount -= neighbors.size();
+      neighbors.stream()
+          .filter(path -> isDirectoryOn(device, path) && visited.add(path))
+          .forEach(pending::add);
+    }
+    return false;
+  }
+
+  private static List<Path> listNeighbors(Path current) {
+    List<Path> neighbors = new ArrayList<>(Stream.ofNullable(current.getParent()).toList());
+    try (Stream<Path> children = Files.list(current)) {
+      children.limit(MAX_LISTED_ENTRY_COUNT).forEach(neighbors::add);
+    } catch (IOException | UncheckedIOException _) {
+      // The directory is unreadable, or was deleted since the listing of its parent.
+    }
+    return neighbors;
+  }
+
+  private static boolean isDirectoryOn(Object device, Path path) {
+    try {
+      return Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS)
+          && Files.getAttribute(path, "unix:dev").equals(device);
     } catch (IOException _) {
       return false;
     }

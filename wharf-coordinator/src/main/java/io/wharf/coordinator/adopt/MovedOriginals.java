@@ -6,6 +6,7 @@ import io.wharf.storage.ObjectStore;
 import io.wharf.table.backup.DirectoryRecords;
 import io.wharf.table.model.LocationAliases;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
@@ -13,22 +14,30 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.PosixFilePermission;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /**
- * Tells a deleted local original from a renamed one, which keeps its inode, size and creation time.
- * The store has records of those, each with a line for some files of one directory.
+ * Tells a deleted local original from a renamed one, which keeps its inode, size and creation time,
+ * and from a copied one, which keeps its name and content. The store has records of both
+ * identities, each with the lines of some files of one directory.
  */
 record MovedOriginals(ObjectStore store) {
   private static final int MAX_VISITED_COUNT = 1_000_000;
+
+  /** The bytes at each end of a file that identify its content. */
+  private static final int SAMPLE_BYTES = 4096;
 
   /** The name of a partition's directory, such as {@code day=1} or {@code 2026-03}. */
   private static final Pattern PARTITION_NAME = Pattern.compile(".*=.*|[0-9_-]+");
@@ -43,6 +52,8 @@ record MovedOriginals(ObjectStore store) {
               computeDigest(file)
                   + " "
                   + formatIdentity(file, Files.readAttributes(file, BasicFileAttributes.class)));
+          findContentIdentity(file)
+              .ifPresent(identity -> lines.add(computeDigest(file) + " " + identity));
         } catch (NoSuchFileException _) {
           // It was deleted since the caller saw it.
         }
@@ -58,8 +69,11 @@ record MovedOriginals(ObjectStore store) {
   /**
    * Returns those of {@code absentFiles} that exist near their directory, under a path that {@code
    * listedLocations} lacks.
+   *
+   * @param isTracked whether a path is a table's own file or original, and therefore no copy
    */
-  Set<Path> findMovedFiles(List<Path> absentFiles, Set<String> listedLocations) {
+  Set<Path> findMovedFiles(
+      List<Path> absentFiles, Set<String> listedLocations, Predicate<String> isTracked) {
     Map<Path, Map<String, Set<Path>>> identitiesByRoot = new HashMap<>();
     Set<Path> movedFiles = new HashSet<>();
     try {
@@ -72,7 +86,8 @@ record MovedOriginals(ObjectStore store) {
       }
       for (Map.Entry<Path, Map<String, Set<Path>>> search : identitiesByRoot.entrySet()) {
         if (!search.getValue().isEmpty()) {
-          movedFiles.addAll(searchTree(search.getKey(), search.getValue(), listedLocations));
+          movedFiles.addAll(
+              searchTree(search.getKey(), search.getValue(), listedLocations, isTracked));
         }
       }
     } catch (IOException e) {
@@ -114,11 +129,24 @@ record MovedOriginals(ObjectStore store) {
     return root;
   }
 
-  /** Follows no link, and skips other volumes and what it cannot read. */
+  /**
+   * Follows no link, and skips other volumes and what it cannot read. Below a directory that anyone
+   * may write, such as /tmp, an equal file may be anyone's, so only an inode counts.
+   */
   private static Set<Path> searchTree(
-      Path root, Map<String, Set<Path>> filesByIdentity, Set<String> listedLocations)
+      Path root,
+      Map<String, Set<Path>> filesByIdentity,
+      Set<String> listedLocations,
+      Predicate<String> isTracked)
       throws IOException {
     Set<Path> movedFiles = new HashSet<>();
+    Set<Path> fileNames =
+        Files.getPosixFilePermissions(root).contains(PosixFilePermission.OTHERS_WRITE)
+            ? Set.of()
+            : filesByIdentity.values().stream()
+                .flatMap(Set::stream)
+                .map(Path::getFileName)
+                .collect(Collectors.toSet());
     Files.walkFileTree(
         root,
         new SimpleFileVisitor<>() {
@@ -141,6 +169,9 @@ record MovedOriginals(ObjectStore store) {
               if (attributes.isRegularFile() && !listedLocations.contains(file.toString())) {
                 movedFiles.addAll(
                     filesByIdentity.getOrDefault(formatIdentity(file, attributes), Set.of()));
+                if (fileNames.contains(file.getFileName()) && !isTracked.test(file.toString())) {
+                  findContentIdentity(file).map(filesByIdentity::get).ifPresent(movedFiles::addAll);
+                }
               }
             } catch (IOException _) {
               // It was deleted since the listing.
@@ -168,6 +199,25 @@ record MovedOriginals(ObjectStore store) {
     return "%s %d %s"
         .formatted(
             Files.getAttribute(file, "unix:ino"), attributes.size(), attributes.creationTime());
+  }
+
+  /** Hashes the name, the size and both ends of {@code file}, unless it is unreadable. */
+  private static Optional<String> findContentIdentity(Path file) {
+    if (!Files.isRegularFile(file)) {
+      return Optional.empty();
+    }
+    try (RandomAccessFile input = new RandomAccessFile(file.toFile(), "r")) {
+      long size = input.length();
+      int length = (int) Math.min(size, SAMPLE_BYTES);
+      byte[] prefix = (file.getFileName() + "/" + size).getBytes(UTF_8);
+      byte[] content = Arrays.copyOf(prefix, prefix.length + 2 * length);
+      input.readFully(content, prefix.length, length);
+      input.seek(size - length);
+      input.readFully(content, prefix.length + length, length);
+      return Optional.of(UUID.nameUUIDFromBytes(content).toString());
+    } catch (IOException _) {
+      return Optional.empty();
+    }
   }
 
   /** A path can hold an erased key. */

@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 
 /**
@@ -67,8 +68,11 @@ public record OriginalDirectories(ObjectStore store) {
   /**
    * Returns those of {@code absentLocations} that are not local, are known to be deleted, or have
    * moved to one of {@code listedLocations}.
+   *
+   * @param isTracked see {@link MovedOriginals#findMovedFiles}
    */
-  public List<String> selectDeleted(List<String> absentLocations, Set<String> listedLocations) {
+  public List<String> selectDeleted(
+      List<String> absentLocations, Set<String> listedLocations, Predicate<String> isTracked) {
     Map<Path, Boolean> recordsByDirectory = new HashMap<>();
     List<String> locations =
         absentLocations.stream()
@@ -82,7 +86,8 @@ public record OriginalDirectories(ObjectStore store) {
         new MovedOriginals(store)
             .findMovedFiles(
                 locations.stream().filter(OriginalDirectories::isLocal).map(Path::of).toList(),
-                listedLocations);
+                listedLocations,
+                isTracked);
     return locations.stream()
         .filter(location -> !isLocal(location) || !movedFiles.contains(Path.of(location)))
         .toList();

@@ -9,6 +9,7 @@ import io.wharf.storage.ExternalFiles;
 import io.wharf.storage.ObjectStore;
 import io.wharf.table.ResidualCopies;
 import io.wharf.table.Snapshot;
+import io.wharf.table.TableState;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.ErasureBatch;
 import io.wharf.table.model.LocationAliases;
@@ -180,9 +181,18 @@ final class ResidualCopyTracker {
           resolveAliases(snapshot, listLocations(snapshot, range, ResidualCopy.Kind.ADOPTED_FILE));
       OriginalDirectories directories = new OriginalDirectories(store);
       directories.recordDirectories(locations);
+      Set<String> trackedLocations = new HashSet<>();
       Set<String> obsolete =
           new TreeSet<>(
-              directories.selectDeleted(check.selectAbsent(locations), Set.copyOf(locations)));
+              directories.selectDeleted(
+                  check.selectAbsent(locations),
+                  Set.copyOf(locations),
+                  location -> {
+                    if (trackedLocations.isEmpty()) {
+                      collectTrackedLocations(snapshot, trackedLocations);
+                    }
+                    return trackedLocations.contains(location);
+                  }));
       obsolete.addAll(LinkHistory.findLinksToLiveFiles(snapshot, range.tableId(), locations));
       for (String location : obsolete) {
         deleted.add(new ResidualCopy(ResidualCopy.Kind.ADOPTED_FILE, location));
@@ -194,6 +204,20 @@ final class ResidualCopyTracker {
           e.toString());
     }
     return new Change.RemoveResidualCopies(range.tableId(), range.lastSequence(), deleted);
+  }
+
+  /** Adds the live adopted files and the listed copies of all tables to {@code locations}. */
+  private static void collectTrackedLocations(Snapshot snapshot, Set<String> locations) {
+    for (TableState table : snapshot.getTables()) {
+      table.getFiles().stream()
+          .filter(version -> version.file().adoption() != null)
+          .forEach(version -> locations.add(version.file().objectName()));
+    }
+    snapshot
+        .getResidualCopies()
+        .sequencesByTable()
+        .values()
+        .forEach(copies -> copies.keySet().forEach(copy -> locations.add(copy.location())));
   }
 
   /** An alias is always absent, so it is replaced by its location if any table lists that. */

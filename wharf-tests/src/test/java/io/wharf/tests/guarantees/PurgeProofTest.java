@@ -355,6 +355,31 @@ class PurgeProofTest {
     assertThat(getStates()).isEqualTo("purged");
   }
 
+  @ParameterizedTest
+  @CsvSource({"archive, residual", "shipments/day=2, purged"})
+  void copiedOriginalStaysResidualUnlessCopyIsLiveFile(
+      String target, String expectedStates, @TempDir Path lake) throws IOException {
+    Path original = Files.createDirectories(lake.resolve("shipments/day=1")).resolve("a.parquet");
+    try (SqlClient duckDb = new SqlClient("jdbc:duckdb:")) {
+      duckDb.execute("COPY (SELECT * FROM range(100) r(id)) TO '%s'".formatted(original));
+    }
+    Path copy = Files.createDirectories(lake.resolve(target)).resolve("a.parquet");
+    Files.copy(original, copy);
+    client.execute(
+        "CREATE TABLE s (id bigint, day integer) WITH (erase_key = 'day', partitioning = 'day', auto_compaction = false)",
+        "ALTER TABLE s ADD FILES '%s/shipments/'".formatted(lake),
+        "ERASE FROM s WHERE day = 1",
+        "OPTIMIZE s PURGE");
+
+    Files.delete(original);
+    client.execute("VACUUM s");
+    assertThat(getStates()).isEqualTo(expectedStates);
+
+    Files.delete(copy);
+    client.execute("VACUUM s");
+    assertThat(getStates()).isEqualTo("purged");
+  }
+
   @Test
   void replacedDiskStaysResidualUntilItReturns() throws IOException {
     Path disk = clusterDirectory.resolve("worker-0");
@@ -378,6 +403,20 @@ class PurgeProofTest {
     client.execute("VACUUM t");
     assertThat(getStates()).isEqualTo("purged");
     assertThat(disk.resolve("cache")).isEmptyDirectory();
+  }
+
+  @Test
+  void directoryThatLeftItsParentStaysResidual() throws IOException {
+    cluster.killNode("worker-0");
+    Files.move(
+        clusterDirectory.resolve("worker-0"),
+        Files.createDirectory(clusterDirectory.resolve("archive")).resolve("old"));
+    cluster.restartNodes();
+
+    client.execute(ERASE);
+    client.execute(PURGE);
+
+    assertThat(getStates()).isEqualTo("residual");
   }
 
   @Test

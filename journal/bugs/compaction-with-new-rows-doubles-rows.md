@@ -1,4 +1,4 @@
-# ADD FILES doubled the rows of a compaction that had over a third of new rows (partly open)
+# ADD FILES doubled the rows of a compaction that had over a third of new rows
 
 **Found by** the project's list of known limits.
 
@@ -22,6 +22,6 @@ In such a table, rows soon occur more than once. So a match no longer counts if 
 **Cost.** 51 more bytes for each file in each of its ledger sets, and 8 KiB in the worker's reply. A file of over a million rows takes up to 32 MiB for the sums of a row group. CPU time was not measured.
 One marker is a testable hash of a single row, which outlasts a purge like a tombstone. Reloading a corrected file after a DELETE needs `copied_files = 'add'`.
 
-**Left.** An output that holds a tenth of an input, in a statement of its own, has the same rows as a new file that repeats a tenth of it, which must be added. Files that earlier releases adopted have no markers.
+**Left by that fix.** An output with a tenth of an input in a statement of its own, inputs that overlap each other, and files without markers. [A later fix](partial-compaction-doubles-rows.md) covers those.
 
-**Test.** `RewrittenFilesTest.refusesCompactedFileWithFewLiveRows` and the two tests after it. `divided_compaction_doubles_rows.py` is expected to fail. So is `add_files_misses_compaction_of_overlapping_batches.py`, from a later test: inputs that overlap each other look like a table whose rows repeat by chance. No fix of that was tried.
+**Test.** `RewrittenFilesTest.refusesCompactedFileWithFewLiveRows` and the tests after it.

@@ -5,5 +5,7 @@
 - **Cause:** it looked like a file from before `last_hub` was added.
 - **Fix:** `ShiftedNames` records `hub` as a former name of `last_hub`, so the file is refused as after RENAME COLUMN.
 - **Rejected:** refusing every file that lacks a last column of a copy, which is ordinary.
-- **Left:** the name is recorded only for a column that CREATE TABLE AS copies unchanged. An INSERT into an existing table records none, so `inserted_copy_loads_wrong_column.py` is expected to fail.
-- **Test:** `AdoptedColumnsTest.refusesNameThatCopyGaveToEarlierColumn`.
+- **Later fix:** an INSERT or MERGE recorded no name. ADD FILES now derives it from the [column lineage](../column-lineage.md) (`MovedNames`), through staging tables, renamed tables, casts and its own transaction.
+  Recording it in the INSERT was rejected, because a new schema version fails the table's other writers. The first version missed the open transaction, whose overlay has no lineage.
+- **Cost:** one pass over the lineage in each ADD FILES, which was not timed. The lineage is by table name, so an earlier staging table can cause a needless refusal of a file that lacks a column.
+- **Test:** `AdoptedColumnsTest.refusesNameThatCopyGaveToEarlierColumn`, the two tests after it, and `inserted_copy_loads_wrong_column.py`.

@@ -10,6 +10,7 @@ import io.wharf.error.WharfException;
 import io.wharf.exec.adopt.AdoptionResult;
 import io.wharf.exec.adopt.SourceFile;
 import io.wharf.protocol.maintenance.AdoptFiles;
+import io.wharf.schema.Field;
 import io.wharf.schema.FieldNames;
 import io.wharf.schema.NameMapping;
 import io.wharf.schema.TableDefinition;
@@ -24,6 +25,7 @@ import io.wharf.storage.file.DeletionVector;
 import io.wharf.storage.file.FileVersion;
 import io.wharf.table.AdoptionRule;
 import io.wharf.table.FileLedger;
+import io.wharf.table.MovedNames;
 import io.wharf.table.ResidualCopies;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
@@ -43,6 +45,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
@@ -57,6 +60,7 @@ public final class AdoptionService {
    * @param rowMarkers by file id: see {@link LoadedFile#createRowMarker}
    * @param containingFileIds the files in which {@link ContainedFiles} finds an adopted one
    * @param absentDigests those that the added files would have left under other paths
+   * @param firstMarkers see {@link ContainedFiles#listFirstMarkers}
    */
   public record AdoptionPlan(
       List<Change> changes,
@@ -64,7 +68,8 @@ public final class AdoptionService {
       long rowCount,
       Map<Long, UUID> rowMarkers,
       Set<Long> containingFileIds,
-      List<UUID> absentDigests) {
+      List<UUID> absentDigests,
+      List<UUID> firstMarkers) {
     /** Omits the rows of files that have no deleted rows. The ledger still records those files. */
     public AdoptionPlan removeFiles(Set<Long> fileIds) {
       List<DataFile> kept = files.stream().filter(file -> !fileIds.contains(file.id())).toList();
@@ -81,7 +86,8 @@ public final class AdoptionService {
           rowCount - countRows(files) + countRows(kept),
           rowMarkers,
           containingFileIds,
-          absentDigests);
+          absentDigests,
+          firstMarkers);
     }
   }
 
@@ -110,10 +116,13 @@ public final class AdoptionService {
   /**
    * Adopts those of the files that match {@code pattern} which {@link AdoptionRule} adds. Their
    * directories name instants in {@code zone}.
+   *
+   * @param movedNames see {@link MovedNames#findMovedNames}
    */
   public AdoptionPlan planAddFiles(
       Snapshot snapshot,
       long tableId,
+      Map<String, Field> movedNames,
       String pattern,
       AdoptionRule.CopiedFiles option,
       ZoneId zone,
@@ -126,7 +135,7 @@ public final class AdoptionService {
       throw new UncheckedIOException(e);
     }
     TableState table = requireNonNull(snapshot.findTable(tableId));
-    TableDefinition definition = settleFormerNames(table, snapshot.getFileLedger());
+    TableDefinition definition = settleFormerNames(table, snapshot.getFileLedger(), movedNames);
     List<Change> changes = new ArrayList<>();
     if (!definition.equals(table.getDefinition())) {
       changes.add(new Change.AlterTable(definition));
@@ -246,22 +255,34 @@ public final class AdoptionService {
   /**
    * A table that was created from a query, or whose first rows were written, may be the copy of one
    * whose columns had other names. So its first ADD FILES sets {@code unknown_former_names}, unless
-   * LIKE or a user has set the option.
+   * LIKE or a user has set the option. A name that a copy has moved to another column becomes a
+   * former name of that column, unless adopted files have already given it a meaning.
    */
-  private static TableDefinition settleFormerNames(TableState table, FileLedger ledger) {
+  private static TableDefinition settleFormerNames(
+      TableState table, FileLedger ledger, Map<String, Field> movedNames) {
     TableDefinition definition = table.getDefinition();
+    Map<String, String> properties = new HashMap<>(definition.properties());
     boolean mayBeCopy =
         table.getNextRowId() > 0
             || definition.properties().containsKey(FieldNames.CREATED_FROM_QUERY);
-    if (!mayBeCopy
-        || ledger.hasAdoptedFiles(definition.id())
-        || new FieldNames(definition).isOptionSettled()) {
-      return definition;
+    if (mayBeCopy
+        && !ledger.hasAdoptedFiles(definition.id())
+        && !new FieldNames(definition).isOptionSettled()) {
+      properties.put(TableProperty.UNKNOWN_FORMER_NAMES.name(), "true");
+      properties.put(FieldNames.PRESUMED_COPY, "true");
     }
-    Map<String, String> properties = new HashMap<>(definition.properties());
-    properties.put(TableProperty.UNKNOWN_FORMER_NAMES.name(), "true");
-    properties.put(FieldNames.PRESUMED_COPY, "true");
-    return definition.withProperties(Map.copyOf(properties));
+    Set<String> mappedNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    mappedNames.addAll(NameMapping.getFieldIdsByName(definition).keySet());
+    movedNames.forEach(
+        (name, field) -> {
+          if (!mappedNames.contains(name)) {
+            properties.putIfAbsent(
+                FieldNames.FORMER_NAME_PREFIX + name, String.valueOf(field.id()));
+          }
+        });
+    return properties.equals(definition.properties())
+        ? definition
+        : definition.withProperties(Map.copyOf(properties));
   }
 
   /**
@@ -461,7 +482,8 @@ public final class AdoptionService {
             - positionDeletes.values().stream().mapToLong(DeletionVector::cardinality).sum(),
         rowMarkers,
         containedFiles.findContainingFiles().stream().map(newIds::get).collect(Collectors.toSet()),
-        absentDigests);
+        absentDigests,
+        containedFiles.listFirstMarkers());
   }
 
   private static Change addRowMarkers(

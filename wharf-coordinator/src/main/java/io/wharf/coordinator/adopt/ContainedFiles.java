@@ -23,6 +23,9 @@ final class ContainedFiles {
 
   private static final int MAX_STATEMENT_HASH_COUNT = 16_384;
 
+  /** Each is looked up again whenever the transaction is validated. */
+  private static final int MAX_VALIDATED_HASH_COUNT = 4096;
+
   private final FileLedger ledger;
   private final long tableId;
   private final Set<Long> containingIds = new HashSet<>();
@@ -49,10 +52,8 @@ final class ContainedFiles {
   }
 
   void addFile(long fileId, long[] smallestHashes) {
-    if (!ledger.hasAdoptedFiles(tableId)) {
-      return;
-    }
-    if (findMarkedRows(smallestHashes, 0, 0, new ArrayList<>())) {
+    if (ledger.hasAdoptedFiles(tableId)
+        && findMarkedRows(smallestHashes, 0, 0, new ArrayList<>())) {
       containingIds.add(fileId);
     }
     for (long hash : smallestHashes) {
@@ -77,6 +78,17 @@ final class ContainedFiles {
       markedHashes.stream().map(fileIdsByHash::get).forEach(fileIds::add);
     }
     return fileIds;
+  }
+
+  /**
+   * Returns the markers that the concurrent adoption of a file would record, if its first marked
+   * row is among the smallest hashes of the added files.
+   */
+  List<UUID> listFirstMarkers() {
+    return fileIdsByHash.keySet().stream()
+        .limit(MAX_VALIDATED_HASH_COUNT)
+        .map(hash -> createMarker(extendPrefix(0, hash)))
+        .toList();
   }
 
   /** Tries to complete {@code prefix} from {@code hashes}, starting at {@code startIndex}. */

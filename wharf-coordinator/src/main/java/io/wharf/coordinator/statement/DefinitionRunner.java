@@ -9,6 +9,7 @@ import io.wharf.schema.TableDefinition;
 import io.wharf.schema.ViewDefinition;
 import io.wharf.sql.binder.BoundStatement;
 import io.wharf.table.AdoptionRule;
+import io.wharf.table.MovedNames;
 import io.wharf.table.Snapshot;
 import io.wharf.table.commit.CatalogRead;
 import io.wharf.table.commit.Transaction;
@@ -51,10 +52,13 @@ public final class DefinitionRunner {
         scope,
         "ALTER TABLE",
         snapshot -> {
+          Transaction transaction = scope.transactions().getTransaction();
           AdoptionService.AdoptionPlan plan =
               adoptions.planAddFiles(
                   snapshot,
                   add.table().id(),
+                  MovedNames.findMovedNames(
+                      transaction.getBase(), transaction.listChanges(), add.table()),
                   add.pattern(),
                   option,
                   scope.session().getSettings().timeZone,
@@ -63,8 +67,8 @@ public final class DefinitionRunner {
           List<UUID> absentDigests = new ArrayList<>(plan.absentDigests());
           if (option != AdoptionRule.CopiedFiles.ADD) {
             absentDigests.addAll(plan.rowMarkers().values());
+            absentDigests.addAll(plan.firstMarkers());
           }
-          Transaction transaction = scope.transactions().getTransaction();
           transaction.recordCatalogReads(
               List.of(
                   CatalogRead.AbsentDigests.of(

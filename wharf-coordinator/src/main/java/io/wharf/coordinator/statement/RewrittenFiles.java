@@ -3,35 +3,21 @@ package io.wharf.coordinator.statement;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.coordinator.adopt.AdoptionService.AdoptionPlan;
-import io.wharf.coordinator.scheduler.Execution;
-import io.wharf.coordinator.scheduler.PlanInputs;
-import io.wharf.coordinator.scheduler.ResultCursor;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.exec.adopt.RowDigest;
 import io.wharf.schema.Field;
-import io.wharf.schema.PartitionField;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableKeys;
-import io.wharf.sql.binder.RowLookups;
 import io.wharf.sql.plan.ComparisonOperator;
-import io.wharf.sql.plan.DistributedPlan;
-import io.wharf.sql.plan.ScanVersion;
-import io.wharf.sql.resolution.ComparisonKeys;
 import io.wharf.statistics.ColumnStatistics;
 import io.wharf.statistics.Domain;
 import io.wharf.storage.file.DataFile;
-import io.wharf.storage.file.DeletionVector;
 import io.wharf.table.AdoptionRule;
 import io.wharf.table.AdoptionRule.CopiedFiles;
 import io.wharf.table.FileLedger;
 import io.wharf.table.TableState;
-import io.wharf.table.model.Change;
-import io.wharf.vector.Batch;
-import io.wharf.vector.Hashing;
-import io.wharf.vector.LongColumn;
-import io.wharf.worker.LocalInputs;
-import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -39,8 +25,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Finds the files of an ADD FILES whose bytes are new to the ledger, although the table has or had
@@ -48,7 +32,8 @@ import org.roaringbitmap.RoaringBitmap;
  *
  * <p>A row digest recognizes the rewrite of one adopted file, whatever has since happened to its
  * rows. The smallest row hashes likewise recognize a file that contains an adopted one. A sample
- * recognizes live rows of any origin, however they are divided among files.
+ * recognizes live rows of any origin, however they are divided among files. {@link OverlapRule}
+ * decides on the files for which neither is conclusive.
  *
  * <p>Invariant: a file is skipped only for an exact digest, or after the lookup of all its rows. A
  * sample, the smallest hashes or an inexact digest can only refuse it.
@@ -65,8 +50,8 @@ record RewrittenFiles(StatementExecutor executor, StatementScope scope, long tab
   /** The sampled rows that a table with a few duplicates may have more than once. */
   private static final int MAX_AMBIGUOUS_ROW_COUNT = 1;
 
-  /** The coordinator keeps the bounds of each column by which it has pruned. */
-  private static final int MAX_PRUNING_COLUMN_COUNT = 8;
+  /** {@link OverlapRule} scans the table for each file, so it gets only the likeliest ones. */
+  private static final int MAX_EXAMINED_FILE_COUNT = 3;
 
   /** Returns {@code plan} without the files that {@code option} skips, or throws 55000. */
   AdoptionPlan applyOption(AdoptionPlan plan, CopiedFiles option) {
@@ -119,8 +104,7 @@ record RewrittenFiles(StatementExecutor executor, StatementScope scope, long tab
       return;
     }
     Map<Long, Long> repeatedCounts =
-        countRepeatedRows(
-            suspects.files(), scope.withChanges(suspects.changes()), ComparisonOperator.EQUAL);
+        createMatcher().countRepeatedRows(suspects, Integer.MAX_VALUE, ComparisonOperator.EQUAL);
     for (DataFile file : suspects.files()) {
       long repeatedCount = repeatedCounts.getOrDefault(file.id(), 0L);
       if (repeatedCount < file.rowCount()) {
@@ -134,6 +118,10 @@ record RewrittenFiles(StatementExecutor executor, StatementScope scope, long tab
             getTable(scope).getDefinition().name());
       }
     }
+  }
+
+  private RowMatcher createMatcher() {
+    return new RowMatcher(executor, scope, tableId);
   }
 
   private TableState getTable(StatementScope source) {
@@ -173,8 +161,8 @@ record RewrittenFiles(StatementExecutor executor, StatementScope scope, long tab
       return List.of();
     }
     Map<Long, Long> ambiguousCounts =
-        countRepeatedRows(
-            candidates.files(), selectSamples(candidates), ComparisonOperator.GREATER);
+        createMatcher()
+            .countRepeatedRows(candidates, MAX_SAMPLE_ROW_COUNT, ComparisonOperator.GREATER);
     return candidates.files().stream()
         .map(DataFile::id)
         .filter(id -> ambiguousCounts.getOrDefault(id, 0L) <= MAX_AMBIGUOUS_ROW_COUNT)
@@ -187,13 +175,14 @@ record RewrittenFiles(StatementExecutor executor, StatementScope scope, long tab
     if (table.getLiveRowCount() == 0) {
       return Map.of();
     }
-    Set<Integer> pruningFieldIds = listPruningFieldIds(table.getDefinition());
+    Set<Integer> pruningFieldIds = RowMatcher.listPruningFieldIds(table.getDefinition());
     Set<Long> unsampledIds = new HashSet<>();
     for (DataFile file : plan.files()) {
       scope.cancellation().throwIfRequested();
       if (hasUniqueKeys(table.getDefinition(), file)
-          || table.countLiveRows(extractDomains(table.getDefinition(), file, pruningFieldIds))
-              < MIN_REPEATED_SHARE * file.rowCount()) {
+          || (!plan.containingFileIds().contains(file.id())
+              && table.countLiveRows(extractDomains(table.getDefinition(), file, pruningFieldIds))
+                  < OverlapRule.MIN_SCATTERED_SHARE * file.rowCount())) {
         unsampledIds.add(file.id());
       }
     }
@@ -202,7 +191,8 @@ record RewrittenFiles(StatementExecutor executor, StatementScope scope, long tab
       return Map.of();
     }
     Map<Long, Long> repeatedCounts =
-        countRepeatedRows(candidates.files(), selectSamples(candidates), ComparisonOperator.EQUAL);
+        createMatcher()
+            .countRepeatedRows(candidates, MAX_SAMPLE_ROW_COUNT, ComparisonOperator.EQUAL);
     Map<Long, String> reasons = new HashMap<>();
     for (DataFile file : candidates.files()) {
       long repeatedCount = repeatedCounts.getOrDefault(file.id(), 0L);
@@ -213,7 +203,48 @@ record RewrittenFiles(StatementExecutor executor, StatementScope scope, long tab
                 .formatted(repeatedCount, getSampleRowCount(file)));
       }
     }
+    reasons.putAll(findOverlappingFile(candidates.removeFiles(reasons.keySet()), repeatedCounts));
     return reasons;
+  }
+
+  /**
+   * Returns at most one suspect. That suffices, because {@code 'skip'} fails for it too: not all of
+   * its sampled rows equal exactly one row of the table.
+   */
+  private Map<Long, String> findOverlappingFile(AdoptionPlan plan, Map<Long, Long> repeatedCounts) {
+    Map<Long, Double> sampledShares = new HashMap<>();
+    for (DataFile file : plan.files()) {
+      long repeatedCount = repeatedCounts.getOrDefault(file.id(), 0L);
+      if (repeatedCount > 0 || plan.containingFileIds().contains(file.id())) {
+        sampledShares.put(file.id(), (double) repeatedCount / getSampleRowCount(file));
+      }
+    }
+    List<DataFile> files =
+        plan.files().stream()
+            .filter(file -> sampledShares.containsKey(file.id()))
+            .filter(file -> file.rowCount() >= OverlapRule.MIN_ROW_COUNT)
+            .sorted(
+                Comparator.comparing(
+                        (DataFile file) -> plan.containingFileIds().contains(file.id()))
+                    .thenComparing(file -> requireNonNull(sampledShares.get(file.id())))
+                    .reversed())
+            .limit(MAX_EXAMINED_FILE_COUNT)
+            .toList();
+    for (DataFile file : files) {
+      Set<Long> otherIds =
+          plan.files().stream()
+              .map(DataFile::id)
+              .filter(id -> id != file.id())
+              .collect(Collectors.toSet());
+      String reason =
+          new OverlapRule(createMatcher())
+              .findRefusalReason(
+                  plan.removeFiles(otherIds), requireNonNull(sampledShares.get(file.id())));
+      if (reason != null) {
+        return Map.of(file.id(), reason);
+      }
+    }
+    return Map.of();
   }
 
   /** A unique key refuses a single repeated row by itself, unless that has a NULL in the key. */
@@ -225,16 +256,6 @@ record RewrittenFiles(StatementExecutor executor, StatementScope scope, long tab
             .map(ColumnStatistics::fieldId)
             .toList()
             .containsAll(key);
-  }
-
-  private static Set<Integer> listPruningFieldIds(TableDefinition table) {
-    return Stream.concat(
-            table.partitioning().stream().map(PartitionField::fieldId),
-            table.fields().stream()
-                .filter(field -> !field.type().isNested() && !field.type().isJson())
-                .limit(MAX_PRUNING_COLUMN_COUNT)
-                .map(Field::id))
-        .collect(Collectors.toSet());
   }
 
   private static Map<Integer, Domain> extractDomains(
@@ -253,69 +274,6 @@ record RewrittenFiles(StatementExecutor executor, StatementScope scope, long tab
       }
     }
     return domains;
-  }
-
-  /**
-   * Returns, by file id, the number of rows in {@code sampled} that the table has. {@code
-   * matchOperator} compares with 1 how often it must have them.
-   */
-  private Map<Long, Long> countRepeatedRows(
-      List<DataFile> files, StatementScope sampled, ComparisonOperator matchOperator) {
-    TableDefinition table = getTable(sampled).getDefinition();
-    Set<Integer> nonNullFieldIds = new HashSet<>(listPruningFieldIds(table));
-    files.stream()
-        .flatMap(file -> file.statistics().stream())
-        .filter(column -> column.nullCount() != 0)
-        .forEach(column -> nonNullFieldIds.remove(column.fieldId()));
-    // No adopted file has a value of the type json, which has no equality.
-    List<Field> fields =
-        table.fields().stream().filter(field -> ComparisonKeys.isComparable(field.type())).toList();
-    DistributedPlan plan =
-        sampled.plan(
-            RowLookups.countRepeatedRows(
-                table, fields, nonNullFieldIds, matchOperator, sampled.binding()));
-    PlanInputs inputs =
-        PlanInputs.ofFiles(
-            (scan, keySets) ->
-                executor.listFiles(
-                    scan.version() instanceof ScanVersion.Written ? sampled : scope, scan, keySets),
-            LocalInputs.NONE,
-            null);
-    Map<Long, Long> counts = new HashMap<>();
-    try (Execution execution = executor.execute(sampled, plan.fragments(), inputs)) {
-      ResultCursor cursor = execution.openCursor();
-      for (Batch batch = cursor.nextBatch(); batch != null; batch = cursor.nextBatch()) {
-        long[] fileIds = ((LongColumn) batch.getColumn(0)).values();
-        long[] rowCounts = ((LongColumn) batch.getColumn(1)).values();
-        for (int row = 0; row < batch.rowCount(); row++) {
-          counts.put(fileIds[row], rowCounts[row]);
-        }
-      }
-    }
-    return counts;
-  }
-
-  /**
-   * Returns a scope in which one row in each equal range of the {@code candidates} is live. Its
-   * offset varies, because a sorted file can have the period of the ranges.
-   */
-  private StatementScope selectSamples(AdoptionPlan candidates) {
-    Map<Long, DeletionVector> omittedRows = new HashMap<>();
-    for (DataFile file : candidates.files()) {
-      if (file.rowCount() > MAX_SAMPLE_ROW_COUNT) {
-        RoaringBitmap positions = RoaringBitmap.bitmapOfRange(0, file.rowCount());
-        for (long index = 0; index < MAX_SAMPLE_ROW_COUNT; index++) {
-          int start = (int) (index * file.rowCount() / MAX_SAMPLE_ROW_COUNT);
-          int end = (int) ((index + 1) * file.rowCount() / MAX_SAMPLE_ROW_COUNT);
-          positions.remove(start + Hashing.toBucket(Hashing.mix(end), end - start));
-        }
-        omittedRows.put(file.id(), DeletionVector.of(positions));
-      }
-    }
-    List<Change> changes = new ArrayList<>(candidates.changes());
-    int schemaVersion = ((Change.WriteRows) changes.getLast()).schemaVersion();
-    changes.add(new Change.WriteRows(tableId, schemaVersion, List.of(), omittedRows));
-    return scope.withChanges(changes);
   }
 
   private static int getSampleRowCount(DataFile file) {

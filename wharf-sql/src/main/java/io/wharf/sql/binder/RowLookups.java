@@ -6,6 +6,7 @@ import static io.wharf.sql.binder.KeyLookups.getColumn;
 import io.wharf.schema.Field;
 import io.wharf.schema.TableDefinition;
 import io.wharf.sql.collection.Lists;
+import io.wharf.sql.function.AggregateFunction;
 import io.wharf.sql.plan.AggregateCall;
 import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.Expression;
@@ -16,11 +17,11 @@ import io.wharf.sql.plan.PlanNode.JoinKind;
 import io.wharf.sql.plan.ScanVersion;
 import io.wharf.sql.plan.Variable;
 import io.wharf.type.Type;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.function.BiFunction;
 
-/** Builds the query that looks up whole rows of new files in their table. */
+/** Builds the queries that look up whole rows of new files in their table. */
 public final class RowLookups {
   private RowLookups() {}
 
@@ -40,14 +41,6 @@ public final class RowLookups {
     BindState state = new BindState(context, new ParameterTypes(List.of()));
     PlanNode.Scan present =
         RelationBinder.createScan(table, new ScanVersion.Unvalidated(), List.of(), state);
-    BiFunction<PlanNode.Scan, Field, Expression> comparer =
-        (written, field) ->
-            new Expression.Comparison(
-                nonNullFieldIds.contains(field.id())
-                    ? ComparisonOperator.EQUAL
-                    : ComparisonOperator.NOT_DISTINCT,
-                getColumn(present, field),
-                getColumn(written, field));
     // The table's rows are counted before they meet a file's id, or equal rows would multiply.
     PlanNode.Scan probes = scanWrittenFiles(table, state);
     PlanNode groups =
@@ -56,8 +49,7 @@ public final class RowLookups {
                 JoinKind.SEMI,
                 present,
                 probes,
-                Expressions.combineConjuncts(
-                    Lists.mapAll(fields, field -> comparer.apply(probes, field)))),
+                compareRows(present, probes, fields, nonNullFieldIds)),
             Lists.mapAll(fields, field -> getColumn(present, field)),
             state);
     PlanNode.Scan written = scanWrittenFiles(table, state);
@@ -67,8 +59,7 @@ public final class RowLookups {
             written,
             new PlanNode.Filter(
                 groups, PlanBuilders.compareWith(groups.outputs().getLast(), matchOperator, 1)),
-            Expressions.combineConjuncts(
-                Lists.mapAll(fields, field -> comparer.apply(written, field))));
+            compareRows(present, written, fields, nonNullFieldIds));
     List<Variable> fileId = List.of(getColumn(written, Field.FILE_ID));
     PlanNode distinct =
         new PlanNode.Aggregate(
@@ -78,6 +69,64 @@ public final class RowLookups {
             PlanNode.Step.SINGLE);
     PlanNode root = countRows(distinct, fileId, state);
     return new KeyLookup(root, present.scanId(), state.getNextVariableId());
+  }
+
+  /**
+   * Returns the query for the id of each file of the table, the number of its rows that equal rows
+   * of the written files, and the lowest and highest position of those. The parameters are those of
+   * {@link #countRepeatedRows}.
+   */
+  public static KeyLookup locateRepeatedRows(
+      TableDefinition table,
+      List<Field> fields,
+      Set<Integer> nonNullFieldIds,
+      BindContext context) {
+    BindState state = new BindState(context, new ParameterTypes(List.of()));
+    PlanNode.Scan present =
+        RelationBinder.createScan(
+            table, new ScanVersion.Unvalidated(), List.of(Field.FILE_ID, Field.POSITION), state);
+    PlanNode.Scan written = scanWrittenFiles(table, state);
+    List<AggregateCall> calls = new ArrayList<>();
+    calls.add(AggregateCall.countRows(state.allocateVariable("count", Type.BIGINT), null));
+    for (AggregateFunction function : List.of(AggregateFunction.MIN, AggregateFunction.MAX)) {
+      calls.add(
+          new AggregateCall(
+              state.allocateVariable("position", Type.BIGINT),
+              function,
+              List.of(getColumn(present, Field.POSITION)),
+              List.of(Type.BIGINT),
+              /* distinct= */ false,
+              null,
+              List.of()));
+    }
+    PlanNode root =
+        new PlanNode.Aggregate(
+            filterByMatch(
+                JoinKind.SEMI,
+                present,
+                written,
+                compareRows(present, written, fields, nonNullFieldIds)),
+            List.of(getColumn(present, Field.FILE_ID)),
+            calls,
+            PlanNode.Step.SINGLE);
+    return new KeyLookup(root, present.scanId(), state.getNextVariableId());
+  }
+
+  private static Expression compareRows(
+      PlanNode.Scan present,
+      PlanNode.Scan written,
+      List<Field> fields,
+      Set<Integer> nonNullFieldIds) {
+    return Expressions.combineConjuncts(
+        Lists.mapAll(
+            fields,
+            field ->
+                new Expression.Comparison(
+                    nonNullFieldIds.contains(field.id())
+                        ? ComparisonOperator.EQUAL
+                        : ComparisonOperator.NOT_DISTINCT,
+                    getColumn(present, field),
+                    getColumn(written, field))));
   }
 
   private static PlanNode.Scan scanWrittenFiles(TableDefinition table, BindState state) {

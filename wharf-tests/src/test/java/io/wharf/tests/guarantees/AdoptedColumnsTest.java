@@ -252,6 +252,55 @@ class AdoptedColumnsTest extends ExternalFileTestBase {
     assertThat(client.query("TABLE t")).isEqualTo("2 20 21");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TABLE t (%s); INSERT INTO t TABLE original",
+        "CREATE TABLE t (%s); MERGE INTO t USING original o ON false WHEN NOT MATCHED THEN INSERT VALUES (o.id, o.depot, o.hub)",
+        "CREATE TABLE s (%s); INSERT INTO s TABLE original; CREATE TABLE t AS TABLE s; DROP TABLE s",
+        "CREATE TABLE t AS TABLE original; CREATE TABLE s (%s); INSERT INTO s TABLE t; BEGIN; DROP TABLE t; ALTER TABLE s RENAME TO t; COMMIT",
+        "CREATE TABLE t (%s); INSERT INTO t SELECT id, depot::numeric, hub::numeric FROM original",
+        "BEGIN; CREATE TABLE t (%s); INSERT INTO t TABLE original; SAVEPOINT copied"
+      })
+  void refusesNameThatInsertGaveToEarlierColumn(String script) throws IOException {
+    writeFile("old.parquet", "SELECT 1 AS id, 10 AS hub");
+    writeFile("new.parquet", "SELECT 2 AS id, 20 AS hub, 21 AS last_hub");
+    client.execute("CREATE TABLE original AS SELECT 3 AS id, 30 AS depot, 31 AS hub");
+    client.execute(script.formatted("id integer, hub integer, last_hub integer").split(";"));
+
+    assertThat(client.tryExecute(formatAddFiles("old.parquet"))).isEqualTo("42702");
+    if (script.endsWith("SAVEPOINT copied")) {
+      client.execute("ROLLBACK TO copied", "COMMIT");
+    }
+    client.execute("DROP TABLE original", formatAddFiles("new.parquet"));
+    assertThat(client.query("TABLE t ORDER BY id")).isEqualTo("2 20 21, 3 30 31");
+    assertThat(client.tryExecute(formatAddFiles("old.parquet"))).isEqualTo("42702");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO t SELECT id, hub, hub FROM original",
+        "INSERT INTO t SELECT id, hub + 1, hub + 2 FROM original",
+        "INSERT INTO t SELECT o.id, s.hub, o.hub FROM original o, original s",
+        "INSERT INTO t VALUES (3, 30, 31); UPDATE t SET last_hub = hub, hub = 32",
+        "INSERT INTO t TABLE original; DROP TABLE t; CREATE TABLE t (%s)",
+        "%2$s; INSERT INTO t TABLE original"
+      })
+  void adoptsFileThatLacksLastColumnIfNameHasNotMoved(String script) throws IOException {
+    writeFile("old.parquet", "SELECT 1 AS id, 10 AS hub");
+    writeFile("new.parquet", "SELECT 2 AS id, 20 AS hub, 21 AS last_hub");
+    String columns = "id integer, hub integer, last_hub integer";
+    client.execute(
+        "CREATE TABLE original AS SELECT 3 AS id, 30 AS depot, 31 AS hub",
+        "CREATE TABLE t (" + columns + ")");
+    client.execute(script.formatted(columns, formatAddFiles("new.parquet")).split(";"));
+
+    client.execute("DROP TABLE original", formatAddFiles("old.parquet"));
+
+    assertThat(client.query("SELECT * FROM t WHERE id = 1")).isEqualTo("1 10 null");
+  }
+
   @Test
   void tableWithWrittenRowsAdoptsFileThatLacksLastColumn() throws IOException {
     writeFile("old.parquet", "SELECT 1 AS id, 10 AS hub");

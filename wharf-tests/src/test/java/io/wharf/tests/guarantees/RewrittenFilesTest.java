@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -145,6 +147,74 @@ class RewrittenFilesTest extends ExternalFileTestBase {
     assertRefusedDespiteSkip();
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "auto_compaction = false | SELECT 1 | id % 10 = 3",
+        "auto_compaction = false | SELECT 1 | id < 400 OR id >= 9000",
+        "auto_compaction = false | DELETE FROM t WHERE id % 7 = 0 | id % 10 = 3",
+        "sorted_by = 'name' | OPTIMIZE t | id % 10 = 3",
+        "partitioning = 'bucket(4, id)' | OPTIMIZE t | id % 10 = 3"
+      })
+  void refusesSingleOutputWithPartOfAdoptedFile(String option, String change, String condition)
+      throws IOException {
+    writeFile("a.parquet", selectRows(0, 1_000));
+    client.execute(CREATE_TABLE + " WITH (" + option + ")", formatAddFiles(""), change);
+    writeFile(
+        "compacted.parquet", selectRows(0, 10_000) + " WHERE " + condition + " ORDER BY hash(id)");
+
+    assertRefusedDespiteSkip();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"SELECT 1, UNION", "SELECT 1, UNION ALL", "OPTIMIZE t, UNION ALL"})
+  void refusesCompactionOfOverlappingBatches(String change, String union) throws IOException {
+    client.execute(CREATE_TABLE);
+    List<String> batches = new ArrayList<>();
+    for (int index = 0; index < 3; index++) {
+      batches.add(selectRows(700 * index, 700 * index + 1_000));
+      writeFile(index + ".parquet", batches.getLast());
+      client.execute(formatAddFiles(""));
+    }
+    client.execute(change);
+    batches.add(selectRows(2_400, 6_000));
+    writeFile("compacted.parquet", String.join(" " + union + " ", batches) + " ORDER BY id");
+
+    assertRefusedDespiteSkip();
+  }
+
+  @Test
+  void refusesCompactionOfFewInsertedRows() throws IOException {
+    client.execute(
+        CREATE_TABLE,
+        "INSERT INTO t SELECT id, nullif('n' || id % 7, 'n0') FROM generate_series(0, 299) id");
+    writeFile("compacted.parquet", selectRows(0, 2_000));
+
+    assertRefusedDespiteSkip();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "100, 5000, 1000, 1",
+    "500, 500, 10000, 1",
+    "2000, 2000, 1000000, 4",
+    "60, 900, 40, 1"
+  })
+  void addsRandomRowsAtAnyDensity(int firstCount, int laterCount, int valueCount, int skew)
+      throws IOException {
+    client.execute("CREATE TABLE t (id bigint)");
+    for (int index = 0; index < 6; index++) {
+      writeFile(
+          index + ".parquet",
+          "SELECT floor(%d * pow(hash(i + %d) %% 1000003 / 1000003, %d))::bigint AS id FROM range(%d) r (i)"
+              .formatted(valueCount, 10_000 * index, skew, index == 0 ? firstCount : laterCount));
+      client.execute(formatAddFiles(""));
+    }
+
+    assertThat(client.queryLong("SELECT count(*) FROM t")).isEqualTo(firstCount + 5L * laterCount);
+  }
+
   @Test
   void refusesCompactionOfManySmallFiles() throws IOException {
     for (int index = 0; index < 50; index++) {
@@ -259,14 +329,14 @@ class RewrittenFilesTest extends ExternalFileTestBase {
   void addsNewRowsWithinTheBoundsOfPresentOnes() throws IOException {
     client.execute(CREATE_TABLE);
     for (int index = 0; index < 3; index++) {
-      // Each file also repeats a tenth of the previous one.
+      // Each file also repeats a twenty-fifth of the previous one.
       writeFile(
           index + ".parquet",
-          selectRows(0, 3_000) + " WHERE id % 3 = " + index + " OR id % 30 = " + (index - 1));
+          selectRows(0, 3_000) + " WHERE id % 3 = " + index + " OR id % 75 = " + (index - 1));
       client.execute(formatAddFiles(""));
     }
 
-    assertThat(client.query(COUNTS)).isEqualTo("3200 3000");
+    assertThat(client.query(COUNTS)).isEqualTo("3080 3000");
   }
 
   @Test
@@ -291,6 +361,11 @@ class RewrittenFilesTest extends ExternalFileTestBase {
           index + ".parquet",
           "SELECT id FROM range(5000) r (id) ORDER BY md5(id || '/%d') LIMIT 1000"
               .formatted(index));
+      if (index == 1) {
+        // The table has no duplicates yet, so this file may as well be a compaction's output.
+        assertThat(client.tryExecute(formatAddFiles(""))).isEqualTo("55000");
+        client.execute(formatAddFiles("", "add"));
+      }
       client.execute(formatAddFiles(""));
     }
 
@@ -317,6 +392,23 @@ class RewrittenFilesTest extends ExternalFileTestBase {
     client.execute("BEGIN", "TRUNCATE t", formatAddFiles("b.parquet"), "COMMIT");
 
     assertThat(client.query(COUNTS)).isEqualTo("10 10");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 40001, 600 600", "900, 00000, 1500 1500"})
+  void conflictsWithConcurrentAdoptionOfContainedFile(
+      int firstId, String expectedState, String expectedCounts) throws IOException {
+    writeFile("initial.parquet", selectRows(10_000, 10_100));
+    writeFile("output.parquet", selectRows(0, 900));
+    writeFile("input.parquet", selectRows(firstId, firstId + 500));
+    client.execute(
+        CREATE_TABLE, formatAddFiles("initial.parquet"), "BEGIN", formatAddFiles("output.parquet"));
+    try (SqlClient other = cluster.connect(1)) {
+      other.execute(formatAddFiles("input.parquet"));
+    }
+
+    assertThat(client.tryExecute("COMMIT")).isEqualTo(expectedState);
+    assertThat(client.query(COUNTS)).isEqualTo(expectedCounts);
   }
 
   @Test

@@ -15,5 +15,5 @@ The garbage must make space for the checkpoint, which `SurvivingObjectsTest` che
 A directory store keeps 16 `ReserveFiles` of 64 KiB. Only an entry with a commit of VACUUM may use one, which includes its audit record. The hourly collection has another tag, or a night on a full disk would use them up.
 A node's start and each collection refill them. That costs 1 MiB for each store.
 
-S3 has no way to turn reserved space into an object, so VACUUM still needs free space there. So it may on a file system that copies on write, which was not tested.
+S3 has no way to turn reserved space into an object, so VACUUM still needs free space there, and `vacuum_fails_on_full_s3_store.py` is expected to fail. So it may on a file system that copies on write, which was not tested.
 The tests refuse the creation of files, and no real disk was filled.

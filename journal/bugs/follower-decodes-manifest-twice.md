@@ -1,17 +1,36 @@
-# A follower decoded a large manifest twice, and ran out of heap
+# A coordinator held a large commit three times, and ran out of heap
 
-**Found by** a run of the earlier bugs' scripts on a busy machine. After `ADD FILES` of 180,000 files and `FORGET FILES`, a follower with 768 MiB exited.
-That happened in 1 of 4 runs at f04ba6bd, and in 1 of 2 on later code.
+**Found by** a run of the earlier bugs' scripts on a busy machine. After `ADD FILES` of 180,000 files and `FORGET FILES`, a coordinator with 768 MiB exited in about 1 of 4 runs.
 
-**Cause.** The leader waits only briefly for its followers to prefetch a manifest. A follower that was still decoding it when the entry arrived decoded it again, and then kept the prefetched copy.
-Heap histograms showed two copies of each file's record, and a peak of 615 MB. The [markers of contained files](compaction-with-new-rows-doubles-rows.md) had raised that to 669 MB.
+**Cause.** The node that exited looked like a follower, but was the former leader. A session on the other coordinator had sent it the commit, had taken its 2 s of validation for a stall, and had committed it itself.
+So the former leader held the request, its own unwritten entry, and the entry that had won. A heap dump at the failure had 703 MiB of objects, among them:
 
-**Fix.** A prefetch holds the lock of large replays, so the entry waits for it and takes its result.
+| Objects | MiB |
+|---|---|
+| 34 copies of one 3.4 MiB entry of `FORGET FILES`. Heartbeats had fetched 24 of them, and each waited to apply its own | 115 |
+| The bytes of the request, which was already decoded | 80 |
+| A `UUID` object for each of 2.2 million digests | 65 |
 
-**Open.** The follower still exited in 1 of 4 runs with this fix, at a load average above 100. So the second copy is not the only cause, and the fix shows no gain in that script yet. No heap dump of a failing run was taken.
+While a commit was applied, the ledger also built a list and a hash set of its 1.4 million digests. A follower kept the prefetched manifest of the entry that was never written.
 
-**Failed attempt.** Storing each file's digests in an array (`PackedDigests`) was not enough: 2 of 6 runs still failed. It stays, because it halves their size. That gain was not measured by itself.
+**Fix.**
 
-**Cost.** A slow prefetch also delays other large entries. A prefetch that starts only after its entry still decodes a copy that nothing uses.
+- A heartbeat drops its reply if another thread already waits to apply an entry.
+- A request's bytes are unreachable while its handler runs.
+- The request and the ledger keep digests in arrays, and the size of a logged adoption counts its markers.
+- A manifest above a 128th of the heap is not prefetched. A smaller one holds the lock of large replays, so its entry waits for it instead of decoding it again.
 
-**Test.** `ManifestPrefetchTest` covers the second copy. The exit depends on timing, and has no test in CI.
+**Result.** These runs had their session on the coordinator that was not the leader, and load averages of 50 to 160. The peaks are those of class histograms, which were about two seconds apart. The changes were not measured singly.
+
+| Build | Runs in which a node exited | Peak live heap of the former leader |
+|---|---|---|
+| Before | 1 of 4 | 648 MiB in one run |
+| Without the change to heartbeats | 0 of 7 | 315, 460 and 475 MiB |
+| With all changes | 0 of 4 | 474 and 475 MiB |
+
+**Failed attempts.** Both came before any dump. The lock for prefetches removed one copy, and 1 of 4 runs still failed. With each file's digests in an array, 2 of 6 did.
+
+**Cost.** Followers apply an entry with a large manifest later, by the time of its decoding. A slow prefetch delays other large entries.
+A large commit from another coordinator is still validated on both, and the former leader still holds it three times.
+
+**Test.** `HeartbeatBacklogTest`, `InboundConnectionTest`, `DigestMemoryTest` and `ManifestPrefetchTest` each cover one of the copies.

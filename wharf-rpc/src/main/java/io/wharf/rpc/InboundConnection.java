@@ -1,12 +1,17 @@
 package io.wharf.rpc;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,7 +26,7 @@ final class InboundConnection extends FrameHandler {
   private static final int IDLE_PING_SECONDS = 15;
 
   private final Function<Frame, Executor> executorSelector;
-  private final Function<Frame, ByteBuf> replyFactory;
+  private final Function<Frame, Supplier<ByteBuf>> requestDecoder;
   private final AtomicInteger runningCount = new AtomicInteger();
 
   /** Whether bytes have arrived since the last ping or whole request. */
@@ -30,22 +35,26 @@ final class InboundConnection extends FrameHandler {
   private boolean hasReadFrame;
   private int idleSeconds;
 
+  /** {@code requestDecoder} returns the call that handles a request and encodes its reply. */
   InboundConnection(
-      Function<Frame, Executor> executorSelector, Function<Frame, ByteBuf> replyFactory) {
+      Function<Frame, Executor> executorSelector, Function<Frame, Supplier<ByteBuf>> requestDecoder) {
     this.executorSelector = executorSelector;
-    this.replyFactory = replyFactory;
+    this.requestDecoder = requestDecoder;
   }
 
   @Override
   void handleFrame(Channel channel, Frame request) {
     hasReadFrame = true;
     runningCount.incrementAndGet();
+    boolean needsReply = request.kind() != Frame.Kind.NOTIFICATION;
+    // Nothing refers to the payload while the handler runs: that of a commit can have 100 MB.
+    AtomicReference<@Nullable Frame> undecoded = new AtomicReference<>(request);
     executorSelector
         .apply(request)
         .execute(
             () -> {
-              ByteBuf reply = replyFactory.apply(request);
-              if (request.kind() != Frame.Kind.NOTIFICATION) {
+              ByteBuf reply = requestDecoder.apply(requireNonNull(undecoded.getAndSet(null))).get();
+              if (needsReply) {
                 writeFrame(channel, reply);
               }
               runningCount.decrementAndGet();

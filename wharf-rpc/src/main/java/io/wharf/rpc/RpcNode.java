@@ -132,7 +132,7 @@ public final class RpcNode implements Transport, AutoCloseable {
             .channel(NioServerSocketChannel.class)
             .childHandler(
                 createInitializer(
-                    () -> new InboundConnection(this::selectExecutor, this::createReply), null))
+                    () -> new InboundConnection(this::selectExecutor, this::decodeRequest), null))
             .bind(bindAddress)
             .awaitUninterruptibly();
     if (!binding.isSuccess()) {
@@ -286,27 +286,38 @@ public final class RpcNode implements Transport, AutoCloseable {
     return nonBlockingNames.contains(request.label()) ? Runnable::run : handlerThreads;
   }
 
-  private ByteBuf createReply(Frame request) {
+  /** Returns the call that replies to {@code frame}, and does not retain it. */
+  private Supplier<ByteBuf> decodeRequest(Frame frame) {
+    long callId = frame.callId();
+    String label = frame.label();
     try {
-      Handler<?> handler = getHandler(request.label());
-      Object reply = handler.handle(MessageCodec.decode(request.payload(), handler.requestClass()));
-      return new Frame(
-              Frame.Kind.REPLY,
-              request.callId(),
-              "",
-              MessageCodec.encodeReply(reply, handler.requestClass()))
-          .toBuffer();
+      Handler<?> handler = getHandler(label);
+      Object request = MessageCodec.decode(frame.payload(), handler.requestClass());
+      return () -> createReply(callId, label, handler, request);
     } catch (RuntimeException | Error e) {
-      WharfException failure = WharfException.from(e);
-      if (failure.getSqlState() == SqlState.INTERNAL_ERROR) {
-        LOGGER.error("{} failed", request.label(), e);
-      }
-      return new Frame(
-              Frame.Kind.FAILURE,
-              request.callId(),
-              failure.getSqlState().name(),
-              String.valueOf(failure.getMessage()).getBytes(UTF_8))
-          .toBuffer();
+      return () -> createFailureReply(callId, label, e);
     }
+  }
+
+  private static ByteBuf createReply(long callId, String label, Handler<?> handler, Object request) {
+    try {
+      byte[] reply = MessageCodec.encodeReply(handler.handle(request), handler.requestClass());
+      return new Frame(Frame.Kind.REPLY, callId, "", reply).toBuffer();
+    } catch (RuntimeException | Error e) {
+      return createFailureReply(callId, label, e);
+    }
+  }
+
+  private static ByteBuf createFailureReply(long callId, String label, Throwable cause) {
+    WharfException failure = WharfException.from(cause);
+    if (failure.getSqlState() == SqlState.INTERNAL_ERROR) {
+      LOGGER.error("{} failed", label, cause);
+    }
+    return new Frame(
+            Frame.Kind.FAILURE,
+            callId,
+            failure.getSqlState().name(),
+            String.valueOf(failure.getMessage()).getBytes(UTF_8))
+        .toBuffer();
   }
 }

@@ -175,7 +175,10 @@ public final class AdoptionRule {
   }
 
   private void addFile(LoadedFile file) {
-    addedFingerprints.addAll(file.fingerprints());
+    // Row markers are most of a file's digests, and this rule looks none of them up.
+    file.fingerprints().stream()
+        .filter(digest -> !LoadedFile.isRowMarker(digest))
+        .forEach(addedFingerprints::add);
     hasWrittenRows |= file.isExport();
     hasHadRows = true;
   }

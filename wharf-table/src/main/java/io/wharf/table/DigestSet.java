@@ -1,5 +1,6 @@
 package io.wharf.table;
 
+import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -46,18 +47,21 @@ record DigestSet(LongPairSet pairs) {
         });
   }
 
+  /** Retains none of the objects of {@code digests}, which may be millions and may repeat. */
   DigestSet addAll(Collection<UUID> digests) {
-    List<UUID> added = digests.stream().filter(digest -> !contains(digest)).distinct().toList();
-    if (added.size() > getSize() / REBUILD_RATIO) {
-      LongStream.Builder halves = LongStream.builder();
-      visitHalves(halves);
-      added.forEach(
-          digest ->
-              halves.add(digest.getMostSignificantBits()).add(digest.getLeastSignificantBits()));
-      return ofHalves(halves.build());
+    int absentCount = (int) digests.stream().filter(digest -> !contains(digest)).count();
+    if (absentCount > getSize() / REBUILD_RATIO) {
+      LongBuffer halves = LongBuffer.allocate(2 * (getSize() + absentCount));
+      visitHalves(halves::put);
+      for (UUID digest : digests) {
+        if (!contains(digest)) {
+          halves.put(digest.getMostSignificantBits()).put(digest.getLeastSignificantBits());
+        }
+      }
+      return new DigestSet(LongPairSet.of(halves.array()));
     }
     LongPairSet next = pairs;
-    for (UUID digest : added) {
+    for (UUID digest : digests) {
       next = next.plus(digest.getMostSignificantBits(), digest.getLeastSignificantBits());
     }
     return new DigestSet(next);

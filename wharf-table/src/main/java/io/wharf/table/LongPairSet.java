@@ -36,7 +36,7 @@ final class LongPairSet {
     return new LongPairSet(buckets, 0);
   }
 
-  /** Returns the set of distinct {@code pairs}, which alternate keys and values. */
+  /** Returns the set of {@code pairs}, which alternate keys and values, and may repeat. */
   static LongPairSet of(long[] pairs) {
     if (pairs.length < FAN_OUT * FAN_OUT) {
       // A small set shares its empty directories.
@@ -58,15 +58,20 @@ final class LongPairSet {
     for (int index = 0; index < pairs.length; index += 2) {
       int bucketIndex = getBucketIndex(pairs[index]);
       long[] bucket = buckets[bucketIndex / FAN_OUT][bucketIndex % FAN_OUT];
-      int target = lengths[bucketIndex];
-      while (target > 0 && bucket[target - 2] > pairs[index]) {
-        target -= 2;
+      int target = ~findPair(bucket, lengths[bucketIndex], pairs[index], pairs[index + 1]);
+      if (target >= 0) {
+        System.arraycopy(bucket, target, bucket, target + 2, lengths[bucketIndex] - target);
+        System.arraycopy(pairs, index, bucket, target, 2);
+        lengths[bucketIndex] += 2;
       }
-      System.arraycopy(bucket, target, bucket, target + 2, lengths[bucketIndex] - target);
-      System.arraycopy(pairs, index, bucket, target, 2);
-      lengths[bucketIndex] += 2;
     }
-    return new LongPairSet(buckets, pairs.length / 2);
+    for (int index = 0; index < lengths.length; index++) {
+      long[][] directory = buckets[index / FAN_OUT];
+      if (directory[index % FAN_OUT].length > lengths[index]) {
+        directory[index % FAN_OUT] = Arrays.copyOf(directory[index % FAN_OUT], lengths[index]);
+      }
+    }
+    return new LongPairSet(buckets, Arrays.stream(lengths).sum() / 2);
   }
 
   int getSize() {
@@ -76,7 +81,7 @@ final class LongPairSet {
   /** Returns the value of one pair with {@code key}, or {@code absentValue} if there is none. */
   long findValue(long key, long absentValue) {
     long[] bucket = getBucket(key);
-    int index = findKey(bucket, key);
+    int index = findKey(bucket, bucket.length, key);
     return index < bucket.length && bucket[index] == key ? bucket[index + 1] : absentValue;
   }
 
@@ -147,10 +152,10 @@ final class LongPairSet {
     return new LongPairSet(next, newSize);
   }
 
-  /** Returns the index of the first key that is at least {@code key}, or the bucket's length. */
-  private static int findKey(long[] bucket, long key) {
+  /** Returns the index of the first key that is at least {@code key}, or {@code length}. */
+  private static int findKey(long[] bucket, int length, long key) {
     int start = 0;
-    int end = bucket.length / 2;
+    int end = length / 2;
     while (start < end) {
       int middle = (start + end) >>> 1;
       if (bucket[2 * middle] < key) {
@@ -164,8 +169,13 @@ final class LongPairSet {
 
   /** Returns the pair's index, or the complement of the index at which it belongs. */
   private static int findPair(long[] bucket, long key, long value) {
-    int index = findKey(bucket, key);
-    for (; index < bucket.length && bucket[index] == key; index += 2) {
+    return findPair(bucket, bucket.length, key, value);
+  }
+
+  /** Searches only the first {@code length} elements of {@code bucket}. */
+  private static int findPair(long[] bucket, int length, long key, long value) {
+    int index = findKey(bucket, length, key);
+    for (; index < length && bucket[index] == key; index += 2) {
       if (bucket[index + 1] == value) {
         return index;
       }

@@ -168,7 +168,22 @@ final class LogFollower {
   void sendHeartbeats() {
     for (String peer : getPeers(log.getLatest())) {
       missedHeartbeats.merge(peer, 1, (missed, _) -> Math.min(missed + 1, MAX_MISSED_HEARTBEATS));
-      var _ = fetchEntries(peer, false).thenAccept(tail -> readUnlessCatchingUp(tail.sequence()));
+      long afterSequence = log.getLatest().getSequence();
+      var _ =
+          requestTail(peer, afterSequence, false)
+              .thenAccept(tail -> handleHeartbeatReply(peer, afterSequence, tail));
+    }
+  }
+
+  /**
+   * Drops the reply if another thread already waits to apply an entry. Heartbeats go on while a
+   * large entry is applied, and each would wait with its own copy of the next.
+   */
+  private void handleHeartbeatReply(String peer, long afterSequence, LogTail tail) {
+    if (!applyLock.hasQueuedThreads()) {
+      var _ =
+          applyTail(peer, afterSequence, tail)
+              .thenAccept(last -> readUnlessCatchingUp(last.sequence()));
     }
   }
 
@@ -269,28 +284,34 @@ final class LogFollower {
   /** Applies the entries that {@code peer} has in memory, and returns its last reply. */
   private CompletableFuture<LogTail> fetchEntries(String peer, boolean probesStore) {
     long afterSequence = log.getLatest().getSequence();
+    return requestTail(peer, afterSequence, probesStore)
+        .thenCompose(tail -> applyTail(peer, afterSequence, tail));
+  }
+
+  private CompletableFuture<LogTail> requestTail(String peer, long afterSequence, boolean probesStore) {
     return transport
         .call(NodeAddress.parse(peer), new FetchLogTail(afterSequence, probesStore))
         .whenComplete(
-            (_, failure) -> {
+            (tail, failure) -> {
               if (failure == null || !probesStore) {
                 missedHeartbeats.put(peer, failure == null ? 0 : MAX_MISSED_HEARTBEATS);
               }
-            })
-        .thenCompose(
-            tail -> {
-              healthByPeer.put(peer, tail.health());
-              for (int i = 0; i < tail.entries().size(); i++) {
-                applyEntry(afterSequence + 1 + i, tail.entries().get(i));
+              if (failure == null) {
+                healthByPeer.put(peer, tail.health());
               }
-              long sequence = log.getLatest().getSequence();
-              if (!tail.entries().isEmpty()
-                  && sequence > afterSequence
-                  && sequence < tail.sequence()) {
-                return fetchEntries(peer, false);
-              }
-              return CompletableFuture.completedFuture(tail);
             });
+  }
+
+  /** Applies the entries of {@code tail} and of further replies, and returns the last reply. */
+  private CompletableFuture<LogTail> applyTail(String peer, long afterSequence, LogTail tail) {
+    for (int i = 0; i < tail.entries().size(); i++) {
+      applyEntry(afterSequence + 1 + i, tail.entries().get(i));
+    }
+    long sequence = log.getLatest().getSequence();
+    if (!tail.entries().isEmpty() && sequence > afterSequence && sequence < tail.sequence()) {
+      return fetchEntries(peer, false);
+    }
+    return CompletableFuture.completedFuture(tail);
   }
 
   /** Applies the entries up to {@code sequence}, which {@code peer} has and is probably pushing. */

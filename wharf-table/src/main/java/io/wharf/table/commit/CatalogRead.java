@@ -13,6 +13,7 @@ import io.wharf.table.AdoptionRule;
 import io.wharf.table.DomainIndex;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
+import io.wharf.table.model.PackedDigests;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.DigestBuilder;
 import io.wharf.table.model.ErasureGuard;
@@ -210,6 +211,11 @@ public sealed interface CatalogRead {
 
   /** None of {@code digests} shows that the table may have the rows of a file. */
   record AbsentDigests(long tableId, List<UUID> digests) implements CatalogRead {
+    /** There are about ten for each file, which the sender and the leader hold until the commit. */
+    public AbsentDigests {
+      digests = new PackedDigests(digests);
+    }
+
     /** Omits the digests that {@code snapshot} has, which the transaction itself has removed. */
     public static AbsentDigests of(long tableId, List<UUID> digests, Snapshot snapshot) {
       return new AbsentDigests(

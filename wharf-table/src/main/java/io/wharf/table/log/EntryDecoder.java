@@ -29,6 +29,9 @@ public final class EntryDecoder {
   private static final int PREFETCHED_BYTES =
       Math.clamp(HeapShare.PREFETCHED_MANIFESTS.getBytes(), 1, Integer.MAX_VALUE);
 
+  /** A manifest takes about six times its stored size while it is decoded, and four afterward. */
+  static final int MAX_PREFETCHED_STORED_BYTES = PREFETCHED_BYTES / 8;
+
   private final ObjectStore store;
   private final LogSlots slots;
   private final Cache<String, Change> manifests =
@@ -104,9 +107,15 @@ public final class EntryDecoder {
     return applied;
   }
 
-  /** Reads a manifest before its entry arrives, and keeps it until that entry is applied. */
+  /**
+   * Reads a manifest before its entry arrives, and keeps it until that entry is applied. It skips a
+   * large one: no entry may ever name it, and this node may hold its whole statement already.
+   */
   public void prefetchManifest(String name) throws IOException {
-    manifests.put(name, readManifest(name));
+    byte[] bytes = store.getExisting(name);
+    if (bytes.length <= MAX_PREFETCHED_STORED_BYTES) {
+      manifests.put(name, decodeManifest(name, bytes));
+    }
   }
 
   /** Reads the changes of a committed entry without applying them; 72000 if it has expired. */
@@ -143,8 +152,11 @@ public final class EntryDecoder {
   }
 
   private Change readManifest(String name) throws IOException {
-    return ChangeCodec.decode(
-        Envelope.MANIFEST.unwrap(name, store.getExisting(name), Stored.Change.parser()));
+    return decodeManifest(name, store.getExisting(name));
+  }
+
+  private static Change decodeManifest(String name, byte[] bytes) {
+    return ChangeCodec.decode(Envelope.MANIFEST.unwrap(name, bytes, Stored.Change.parser()));
   }
 
   void forgetManifests() {

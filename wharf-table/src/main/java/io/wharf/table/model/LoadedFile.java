@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -91,11 +92,10 @@ public record LoadedFile(
 
   /** Returns the path digests and fingerprints of {@code files}. */
   public static List<UUID> listDigests(Collection<LoadedFile> files) {
-    List<UUID> digests = new ArrayList<>();
-    for (LoadedFile file : files) {
-      digests.add(file.pathDigest);
-      digests.addAll(file.fingerprints);
-    }
-    return digests;
+    return new PackedDigests(
+        files.stream().mapToInt(file -> 1 + file.fingerprints.size()).sum(),
+        files.stream()
+            .flatMap(
+                file -> Stream.concat(Stream.of(file.pathDigest), file.fingerprints.stream())));
   }
 }

@@ -1,21 +1,27 @@
 package io.wharf.table.model;
 
+import java.nio.LongBuffer;
 import java.util.AbstractList;
 import java.util.List;
 import java.util.RandomAccess;
 import java.util.UUID;
+import java.util.stream.Stream;
 
 /** An immutable list that takes 16 bytes for each digest, where one of objects takes 36. */
-final class PackedDigests extends AbstractList<UUID> implements RandomAccess {
+public final class PackedDigests extends AbstractList<UUID> implements RandomAccess {
   private final long[] halves;
 
-  PackedDigests(List<UUID> digests) {
-    halves = new long[2 * digests.size()];
-    int index = 0;
-    for (UUID digest : digests) {
-      halves[index++] = digest.getMostSignificantBits();
-      halves[index++] = digest.getLeastSignificantBits();
-    }
+  public PackedDigests(List<UUID> digests) {
+    this(digests.size(), digests.stream());
+  }
+
+  /** {@code digests} must have {@code digestCount} elements. */
+  PackedDigests(int digestCount, Stream<UUID> digests) {
+    LongBuffer buffer = LongBuffer.allocate(2 * digestCount);
+    digests.forEachOrdered(
+        digest ->
+            buffer.put(digest.getMostSignificantBits()).put(digest.getLeastSignificantBits()));
+    halves = buffer.array();
   }
 
   @Override

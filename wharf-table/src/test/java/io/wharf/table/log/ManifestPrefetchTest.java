@@ -2,7 +2,9 @@ package io.wharf.table.log;
 
 import static io.wharf.table.testing.TestNode.TABLE_ID;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
+import io.wharf.error.SqlState;
 import io.wharf.storage.ObjectNames;
 import io.wharf.storage.ObjectStore;
 import io.wharf.storage.file.DataFile;
@@ -10,6 +12,7 @@ import io.wharf.table.Snapshot;
 import io.wharf.table.model.Change;
 import io.wharf.table.testing.TestNode;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
@@ -41,6 +44,19 @@ class ManifestPrefetchTest {
 
     assertThat(replay.get().getSequence()).isEqualTo(leader.log.getLatest().getSequence());
     assertThat(readCount).hasValue(1);
+  }
+
+  /** No decoder accepts these bytes, so only a prefetch that skips them returns. */
+  @Test
+  void largeManifestIsNotDecodedBeforeItsEntry() throws IOException {
+    TestNode follower = TestNode.create(2);
+    int maxBytes = EntryDecoder.MAX_PREFETCHED_STORED_BYTES;
+    follower.store.put("small.manifest", List.of(ByteBuffer.allocate(maxBytes)));
+    follower.store.put("large.manifest", List.of(ByteBuffer.allocate(maxBytes + 1)));
+
+    TestNode.assertThrows(
+        SqlState.DATA_CORRUPTED, () -> follower.log.prefetchManifest("small.manifest"));
+    assertThatCode(() -> follower.log.prefetchManifest("large.manifest")).doesNotThrowAnyException();
   }
 
   private static String commitManifest(TestNode node) throws IOException {

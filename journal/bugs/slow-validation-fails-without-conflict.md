@@ -10,4 +10,4 @@
 - **Failed attempt:** without that timeout, an independent model-run test saw one small write with a costly condition block a table's writers for 85 s.
 - **Test:** `SlowValidationTest`.
 
-**Open.** In an independent model-run test with one coordinator, the COMMIT of a small write with a very costly condition ran until its `statement_timeout` of 50 or 100 s, and got no 40001. It blocked no writer. The build before this fix does the same. The cause was not examined, and no test shows it.
+A sole coordinator [refused too late](validation-rounds-outlast-timeout.md) for this fix to apply.

@@ -80,6 +80,9 @@ public final class Submission {
   /** How many consecutive slow evaluations each took at least as long as the one before. */
   int growingEvaluationCount;
 
+  /** The time that is left for slow evaluations. It is unlimited until the first has ended. */
+  long evaluationBudgetMillis = Long.MAX_VALUE;
+
   /** Null unless the submitter has canceled the statement. */
   private volatile CommitOutcome.@Nullable Aborted cancellation;
 

@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -45,6 +46,11 @@ public final class Validator {
   private static final int MAX_ENTRIES_BEHIND = 8;
   private static final long MIN_SLOW_EVALUATION_MILLIS = 2000;
   private static final int MAX_GROWING_EVALUATION_COUNT = 4;
+
+  /** The slow evaluations after a statement's first may together take this many times as long. */
+  private static final int EVALUATION_BUDGET_RATIO = 4;
+
+  private static final long MIN_EVALUATION_BUDGET_MILLIS = 20_000;
 
   final CommitLog log;
   final PositionLoader loader;
@@ -138,7 +144,10 @@ public final class Validator {
     }
   }
 
-  /** Each round checks the rows that arrived during the last, so rounds that grow never end. */
+  /**
+   * Each round checks the rows that arrived during the last, so rounds that grow never end. They
+   * grow geometrically, so their time has a limit too.
+   */
   private void resolveOpenChecks(Submission submission) {
     if (submission.rebase.getOpenChecks().isEmpty()) {
       return;
@@ -146,9 +155,24 @@ public final class Validator {
     if (submission.growingEvaluationCount == MAX_GROWING_EVALUATION_COUNT) {
       throw submission.createSlowValidationError();
     }
-    long startMillis = log.getEnvironment().clockMillis().getAsLong();
-    submission.rebase.resolveChecks(getChecker(submission));
-    long durationMillis = log.getEnvironment().clockMillis().getAsLong() - startMillis;
+    LongSupplier clockMillis = log.getEnvironment().monotonicMillis();
+    long startMillis = clockMillis.getAsLong();
+    long timeoutMillis = Math.max(MIN_SLOW_EVALUATION_MILLIS, submission.evaluationBudgetMillis);
+    submission.rebase.resolveChecks(
+        checker.withCancellationCheck(
+            () -> {
+              submission.throwIfCanceled();
+              if (clockMillis.getAsLong() - startMillis > timeoutMillis) {
+                throw submission.createSlowValidationError();
+              }
+            }));
+    long durationMillis = clockMillis.getAsLong() - startMillis;
+    if (durationMillis >= MIN_SLOW_EVALUATION_MILLIS) {
+      submission.evaluationBudgetMillis =
+          submission.evaluationBudgetMillis == Long.MAX_VALUE
+              ? Math.max(MIN_EVALUATION_BUDGET_MILLIS, EVALUATION_BUDGET_RATIO * durationMillis)
+              : submission.evaluationBudgetMillis - durationMillis;
+    }
     submission.growingEvaluationCount =
         durationMillis >= Math.max(MIN_SLOW_EVALUATION_MILLIS, submission.lastEvaluationMillis)
             ? submission.growingEvaluationCount + 1

@@ -5,14 +5,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.storage.file.FileVersion;
 import io.wharf.table.Environment;
+import io.wharf.table.model.ScanRead;
 import io.wharf.table.log.CommitLog;
 import io.wharf.table.model.CommitOutcome;
 import io.wharf.table.testing.Filter;
 import io.wharf.table.testing.Row;
 import io.wharf.table.testing.TestNode;
 import java.io.IOException;
+import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -108,6 +115,61 @@ class SlowPredicateTest {
     }
 
     assertRefused(delete.getOutcome(), SqlState.SERIALIZATION_FAILURE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5 50 500, 26", "5 9 8 12 11 16 15, 26", "30 3000, 151"})
+  void slowEvaluationsAfterTheFirstShareOneTimeout(String roundSeconds, long expectedSeconds)
+      throws IOException {
+    long startMillis = node.clockMillis.get();
+
+    prepareInRounds(roundSeconds);
+
+    assertThat(delete.getOutcome())
+        .isInstanceOfSatisfying(
+            CommitOutcome.Aborted.class,
+            refusal -> assertThat(SlowValidation.isRefusal(refusal.toException())).isTrue());
+    assertThat(node.clockMillis.get() - startMillis).isEqualTo(1000 * expectedSeconds);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"300 200 130 90 60 40 1", "1 300 1", "3 20 1 1 1 1"})
+  void evaluationsThatCatchUpAreNotRefused(String roundSeconds) throws IOException {
+    Validator validator = prepareInRounds(roundSeconds);
+    new Committer(validator, "node").commit(List.of(delete));
+
+    assertThat(delete.getOutcome()).isInstanceOf(CommitOutcome.Committed.class);
+  }
+
+  /** Each round's evaluation advances the simulated clock by its number in {@code roundSeconds}. */
+  private Validator prepareInRounds(String roundSeconds) throws IOException {
+    Deque<String> durations = new ConcurrentLinkedDeque<>(List.of(roundSeconds.split(" ", -1)));
+    PredicateEvaluator evaluator =
+        new PredicateEvaluator() {
+          @Override
+          public boolean matchesAnyRow(ScanRead read, List<FileVersion> files) {
+            return matchesAnyRow(read, files, () -> {});
+          }
+
+          @Override
+          public boolean matchesAnyRow(
+              ScanRead read, List<FileVersion> files, Runnable cancellationCheck) {
+            for (int seconds = Integer.parseInt(durations.remove()); seconds > 0; seconds--) {
+              node.clockMillis.addAndGet(1000);
+              cancellationCheck.run();
+            }
+            return false;
+          }
+        };
+    CommitLog serialLog = node.startPeer().log;
+    Validator validator = new Validator(serialLog, evaluator, _ -> {});
+    delete.deferred = true;
+    while (!durations.isEmpty() && delete.getOutcome() == null) {
+      insertOtherRows();
+      serialLog.readToTail();
+      validator.prepare(delete);
+    }
+    return validator;
   }
 
   private void insertOtherRows() throws IOException {

@@ -2,6 +2,7 @@ package io.wharf.coordinator.statement;
 
 import io.wharf.coordinator.access.LocationGuard;
 import io.wharf.coordinator.client.MemoryAccount;
+import io.wharf.error.CancellationScope;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.exec.copy.CopyOptions;
@@ -44,7 +45,8 @@ final class FileFunctions {
     FileSchema schema;
     if (declaredColumns.isEmpty()) {
       try (MemoryAccount memory = new MemoryAccount(scope.session().channel())) {
-        schema =
+        // No other statement shares these reads, so their waits may end at the cancellation.
+        schema = CancellationScope.callWithCheck(PlanningCancellation::checkCancellation, () ->
             FileSchema.infer(
                 locations.openFiles(listing),
                 options,
@@ -52,7 +54,7 @@ final class FileFunctions {
                   // An account waits only while it holds nothing.
                   memory.close();
                   memory.awaitBytes(byteCount, PlanningCancellation::checkCancellation);
-                });
+                }));
       }
       Optional.ofNullable(schema.notice()).ifPresent(scope::sendNotice);
     } else {

@@ -1,10 +1,16 @@
 package io.wharf.tests.guarantees;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.wharf.coordinator.access.SecretFiles;
+import io.wharf.storage.parquet.BusyFooterDecoders;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -51,6 +57,25 @@ class FileFunctionTest extends ExternalFileTestBase {
                         + resolve(branches)
                         + "SELECT id FROM absent"))
         .hasMessageContaining("statement timeout");
+  }
+
+  @Test
+  void timeoutEndsTheWaitForTheMemoryOfAFooter() throws IOException {
+    int footerLength = 1 << 20;
+    ByteBuffer file = ByteBuffer.allocate(footerLength + 12).order(ByteOrder.LITTLE_ENDIAN);
+    file.position(footerLength + 4).putInt(footerLength).put("PAR1".getBytes(US_ASCII));
+    Files.write(directory.resolve("a.parquet"), file.array());
+    String sql =
+        resolve("SET LOCAL statement_timeout = '500ms'; SELECT * FROM read_parquet('$/a.parquet')");
+
+    String sqlState =
+        BusyFooterDecoders.callWithAllPermits(
+            () ->
+                CompletableFuture.supplyAsync(() -> client.tryExecute(sql), Thread::startVirtualThread)
+                    .completeOnTimeout("no outcome", 1, TimeUnit.MINUTES)
+                    .join());
+
+    assertThat(sqlState).isEqualTo("57014");
   }
 
   @ParameterizedTest

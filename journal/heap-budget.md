@@ -42,10 +42,10 @@ Exits came from another method: take one object that nothing counts, make it as 
 | Writers of 500 columns into 200 partitions, 24 at once on 512 MiB | No exit in 20 s, once the bundles were fixed |
 | The peer object cache, `SentFiles`, file listings, exports to one S3 object | Bounded, by reading the code. Not run |
 
-The shares that never yield added up to 1.07 heaps below 4 GiB. `HeapGuard` now also evicts the divided files, and the largest views down to a quarter of their share. That leaves 0.95, and `HeapBudgetTest` checks every heap from 256 MiB.
+The shares that never yield added up to 1.07 heaps below 4 GiB. `HeapGuard` now also evicts the divided files, and [the largest views](bugs/views-keep-a-full-heap.md) down to a quarter of their share. That leaves 0.95, and `HeapBudgetTest` checks every heap from 256 MiB.
 The file directory keeps its limit, because concurrent tasks would each fetch a copy of what it had dropped.
 
 ## What remains
 
 The budget is no proof. Caches, decoders, pipelined messages, prefetched manifests, definitions and file lists have limits of their own, and only `HeapGuard` sees their sum. A packed dimension is limited while it is built, but not reserved.
-No run has filled several shares at once, so the gain of the common limit is shown only by unit tests, and no test checks which views the guard evicts.
+No run has filled several shares at once, so the gain of the common limit is shown only by unit tests.

@@ -5,7 +5,6 @@ import io.wharf.coordinator.monitoring.Metrics;
 import io.wharf.coordinator.scheduler.Cancellation;
 import io.wharf.coordinator.scheduler.Scheduler;
 import io.wharf.exec.result.GroupStates;
-import io.wharf.memory.HeapGuard;
 import io.wharf.memory.HeapShare;
 import io.wharf.memory.ManagedCache;
 import io.wharf.memory.MemoryPool;
@@ -117,7 +116,6 @@ public final class MaterializedViews implements ManagedCache, AutoCloseable {
         commits::addListener,
         HeapShare.HEAP_BYTES);
     addMetrics(metrics);
-    HeapGuard.addCache(builder, ViewBuilder::shrinkSegments);
   }
 
   /** {@code log} registers a listener of the applied entries. */

@@ -76,6 +76,7 @@ final class ViewBuilder {
     this.registry = registry;
     this.advisor = advisor;
     this.maxBytes = maxBytes;
+    HeapGuard.addCache(this, ViewBuilder::shrinkSegments);
   }
 
   /** Returns the number of partitions that this coordinator has scanned in the background. */
@@ -184,7 +185,7 @@ final class ViewBuilder {
   }
 
   /** Removes segments of the largest views of any kind, because the heap is nearly full. */
-  synchronized void shrinkSegments() {
+  private synchronized void shrinkSegments() {
     evictSegments(HeapShare.RETAINED_VIEW_SEGMENTS.getBytes(), (_, _) -> 0);
   }
 

@@ -68,3 +68,6 @@ One run of 30 minutes had 100 sessions, 2 coordinators and 2 workers of 1 GiB, o
 - The workers were idle 3.8 s after the last cancellation, and the limit is 2 s.
 
 A run of 9 minutes after that pass, with the same seed and heaps but on all cores, passed every check. Dashboard p99 was 0.6 s, the slowest commit took 10 s, and the workers were idle after 1.7 s. It ended before the time of that REVOKE.
+
+A full run of 75e2f1e4 on four cores was stopped after 17 minutes, because other work shared those cores at load averages of 50 to 160. No node had exited. It had **failed** already: a coordinator found its process suspended for most of the time,
+and refused large statements with 57P03. Dashboard p99 was 4.1 s and commit p99 53 s. The coordinators used about a core each, over a third of it for garbage collection.

@@ -11,5 +11,7 @@
 **Result.** In the same sequence of 10 statements, both coordinators stay at 150 MiB.
 
 **Left.** Such a statement still takes the commit thread for 1 to 6 s. Whether it can stall a loaded coordinator for longer is unknown.
+In a profile of five such statements, two thirds of that thread's time applied the 750,000 pairs of object and grantee: for the entry, and before that for the limit on definitions. A fifth parsed the written entry again.
+Removing those repetitions would leave over a second. A fix must apply the grants outside that thread, or store one change for all objects, which needs a new log format. Neither was tried.
 
-**Test.** `LogHistoryTest`. `manual/large_revoke_stalls_commits.py` shows the delay, and fails.
+**Test.** `LogHistoryTest`. `LargeGrantTest` counts the grantees that the commit thread visits, and expects its bound to fail. `manual/large_revoke_stalls_commits.py` shows the delay.

@@ -37,7 +37,8 @@ final class InboundConnection extends FrameHandler {
 
   /** {@code requestDecoder} returns the call that handles a request and encodes its reply. */
   InboundConnection(
-      Function<Frame, Executor> executorSelector, Function<Frame, Supplier<ByteBuf>> requestDecoder) {
+      Function<Frame, Executor> executorSelector,
+      Function<Frame, Supplier<ByteBuf>> requestDecoder) {
     this.executorSelector = executorSelector;
     this.requestDecoder = requestDecoder;
   }

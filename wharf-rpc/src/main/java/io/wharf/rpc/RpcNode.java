@@ -299,7 +299,8 @@ public final class RpcNode implements Transport, AutoCloseable {
     }
   }
 
-  private static ByteBuf createReply(long callId, String label, Handler<?> handler, Object request) {
+  private static ByteBuf createReply(
+      long callId, String label, Handler<?> handler, Object request) {
     try {
       byte[] reply = MessageCodec.encodeReply(handler.handle(request), handler.requestClass());
       return new Frame(Frame.Kind.REPLY, callId, "", reply).toBuffer();

@@ -201,7 +201,11 @@ public final class HeapSizes {
         + switch (change) {
           case Change.TableChange table -> estimateTableChange(table);
           case Change.CreateTable create -> estimateDefinition(create.definition());
-          case Change.RecordAdoption adoption -> adoption.files().stream().mapToLong(file -> LOADED_FILE_BYTES + (long) DIGEST_BYTES * file.fingerprints().size()).sum();
+          case Change.RecordAdoption adoption ->
+              adoption.files().stream()
+                  .mapToLong(
+                      file -> LOADED_FILE_BYTES + (long) DIGEST_BYTES * file.fingerprints().size())
+                  .sum();
           case Change.EditAdoptions edit ->
               (long) DECODED_DIGEST_BYTES
                   * (edit.addedDigests().size() + edit.removedDigests().size());

@@ -288,7 +288,8 @@ final class LogFollower {
         .thenCompose(tail -> applyTail(peer, afterSequence, tail));
   }
 
-  private CompletableFuture<LogTail> requestTail(String peer, long afterSequence, boolean probesStore) {
+  private CompletableFuture<LogTail> requestTail(
+      String peer, long afterSequence, boolean probesStore) {
     return transport
         .call(NodeAddress.parse(peer), new FetchLogTail(afterSequence, probesStore))
         .whenComplete(

@@ -46,15 +46,18 @@ final class FileFunctions {
     if (declaredColumns.isEmpty()) {
       try (MemoryAccount memory = new MemoryAccount(scope.session().channel())) {
         // No other statement shares these reads, so their waits may end at the cancellation.
-        schema = CancellationScope.callWithCheck(PlanningCancellation::checkCancellation, () ->
-            FileSchema.infer(
-                locations.openFiles(listing),
-                options,
-                byteCount -> {
-                  // An account waits only while it holds nothing.
-                  memory.close();
-                  memory.awaitBytes(byteCount, PlanningCancellation::checkCancellation);
-                }));
+        schema =
+            CancellationScope.callWithCheck(
+                PlanningCancellation::checkCancellation,
+                () ->
+                    FileSchema.infer(
+                        locations.openFiles(listing),
+                        options,
+                        byteCount -> {
+                          // An account waits only while it holds nothing.
+                          memory.close();
+                          memory.awaitBytes(byteCount, PlanningCancellation::checkCancellation);
+                        }));
       }
       Optional.ofNullable(schema.notice()).ifPresent(scope::sendNotice);
     } else {

@@ -7,26 +7,26 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.storage.file.FileVersion;
 import io.wharf.table.Environment;
-import io.wharf.table.model.ScanRead;
 import io.wharf.table.log.CommitLog;
 import io.wharf.table.model.CommitOutcome;
+import io.wharf.table.model.ScanRead;
 import io.wharf.table.testing.Filter;
 import io.wharf.table.testing.Row;
 import io.wharf.table.testing.TestNode;
 import java.io.IOException;
 import java.util.Deque;
 import java.util.List;
-import java.util.concurrent.ConcurrentLinkedDeque;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A DELETE whose predicate is slow validates beside inserts that statistics do not exclude. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)

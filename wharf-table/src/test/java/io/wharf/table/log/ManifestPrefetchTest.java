@@ -56,7 +56,8 @@ class ManifestPrefetchTest {
 
     TestNode.assertThrows(
         SqlState.DATA_CORRUPTED, () -> follower.log.prefetchManifest("small.manifest"));
-    assertThatCode(() -> follower.log.prefetchManifest("large.manifest")).doesNotThrowAnyException();
+    assertThatCode(() -> follower.log.prefetchManifest("large.manifest"))
+        .doesNotThrowAnyException();
   }
 
   private static String commitManifest(TestNode node) throws IOException {

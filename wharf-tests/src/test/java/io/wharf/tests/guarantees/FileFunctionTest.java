@@ -9,11 +9,11 @@ import io.wharf.storage.parquet.BusyFooterDecoders;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -71,7 +71,8 @@ class FileFunctionTest extends ExternalFileTestBase {
     String sqlState =
         BusyFooterDecoders.callWithAllPermits(
             () ->
-                CompletableFuture.supplyAsync(() -> client.tryExecute(sql), Thread::startVirtualThread)
+                CompletableFuture.supplyAsync(
+                        () -> client.tryExecute(sql), Thread::startVirtualThread)
                     .completeOnTimeout("no outcome", 1, TimeUnit.MINUTES)
                     .join());
 

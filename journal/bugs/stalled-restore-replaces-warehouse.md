@@ -13,6 +13,10 @@ It replaces a checkpoint only if that still is what it read before appending. It
 
 **Cost.** A restore needs `If-Match`, as purges do. A crash just after the last write leaves an earlier run's objects to garbage collection. If an interrupted run wrote a later checkpoint than its rerun would, the rerun is refused.
 
-**Left.** A stalled run can still add objects, including a checkpoint at a version for which the live warehouse has none.
+**A delayed checkpoint.** A run could still stall just before its checkpoint. If the rerun had a lower version, as with `--ignore-later-erasures`, that checkpoint became the newest, and the warehouse no longer opened (XX001).
+A run now appends its version to the marker too, and a rerun with a lower one is refused. A delayed checkpoint below the log's start is never loaded for a retained version.
 
-**Test.** `BackupTest.stalledRestoreLeavesResultOfItsRerunIntact` stalls before each call in turn.
+**Left.** A stalled run can still copy files that the new warehouse has purged meanwhile. No snapshot names them, so no row returns, and VACUUM deletes them.
+No store can make a write conditional on another object. The run could delete its files after it has lost, but the live warehouse may need those of the same names, and a killed run deletes nothing.
+
+**Test.** `BackupTest.stalledRestoreLeavesResultOfItsRerunIntact` stalls before each call in turn. `rerunCannotStartLogBelowCheckpointOfStalledRestore` has the checkpoint, and `purgedFileThatStalledRestoreCopiesAgainIsUnusedAndCollected` has an assertion that is expected to fail for what is left.

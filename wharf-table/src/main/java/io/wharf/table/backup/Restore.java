@@ -4,12 +4,14 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableKeys;
+import io.wharf.storage.ObjectNames;
 import io.wharf.storage.ObjectStore;
 import io.wharf.storage.ObjectStores;
 import io.wharf.table.Environment;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
 import io.wharf.table.format.Envelope;
+import io.wharf.table.log.CheckpointParts;
 import io.wharf.table.log.Corruption;
 import io.wharf.table.log.LogStore;
 import io.wharf.table.model.ResidualCopy;
@@ -50,6 +52,7 @@ public final class Restore {
       requireNoEraseKey(saved);
     }
     ObjectStores.verifyPutIfAbsent(target);
+    boolean isRerun = StoreContent.identify(target) != StoreContent.NOTHING;
     StoreContent.claim(target, Envelope.RESTORE_MARKER, saved.getWarehouseId());
     Set<String> storedNames = ObjectPass.listTableObjects(target);
     ReachableObjects objects = ReachableObjects.of(saved);
@@ -89,6 +92,17 @@ public final class Restore {
     // Until now, another run could have finished with these objects.
     storedNames.removeAll(ReachableObjects.of(restored).getNames());
     environment.runInParallel(List.copyOf(storedNames), target::delete);
+    if (isRerun) {
+      // An earlier run may have copied an older backup, with rows that this one lists as purged.
+      new CheckpointParts(environment)
+          .deleteObsoleteParts(
+              restored.getSequence(),
+              LogStore.CHECKPOINT_PREFIX + LogStore.pad(restored.getSequence()),
+              () -> restored);
+      target.deleteNoncurrentVersions(ObjectNames.DATA_PREFIX);
+      target.deleteNoncurrentVersions(CheckpointParts.PREFIX);
+      target.deleteNoncurrentVersions(LogStore.CHECKPOINT_PREFIX);
+    }
     return new CopyReport(restored, objects.getNames().size(), pass.getByteCount(), warnings);
   }
 

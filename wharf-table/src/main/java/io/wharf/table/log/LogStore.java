@@ -75,7 +75,8 @@ public final class LogStore {
    *
    * <p>Invariant: a run that resumes after another has finished changes nothing that the other's
    * log needs. So a run first appends its warehouse id to the marker, after which no earlier run
-   * can finish, and it replaces only what it has read before that.
+   * can finish, and it replaces only what it has read before that. It appends its sequence too, and
+   * no later run may start the log below it, where a delayed checkpoint would hide the log's own.
    */
   public static void createLog(Environment environment, Snapshot snapshot, byte[] marker)
       throws IOException {
@@ -83,19 +84,22 @@ public final class LogStore {
     String name = getCheckpointName(snapshot.getSequence());
     byte[] earlierCheckpoint = store.get(name);
     NavigableSet<Long> earlierSequences = listCheckpoints(store);
-    byte[] ownMarker =
-        ByteString.copyFrom(marker)
-            .concat(ValueCodec.encodeUuid(snapshot.getWarehouseId()).toByteString())
-            .toByteArray();
-    replaceForRestore(store, SlotNames.FIRST_NAME, marker, ownMarker);
-    Long laterSequence = earlierSequences.higher(snapshot.getSequence());
-    if (laterSequence != null) {
+    long reachedSequence =
+        Math.max(
+            parseAppendedSequence(marker), earlierSequences.isEmpty() ? 0 : earlierSequences.last());
+    if (reachedSequence > snapshot.getSequence()) {
       throw WharfException.format(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
           "an interrupted restore reached version %d, but this one only %d: repeat it with the same sources, or use an empty store",
-          laterSequence,
+          reachedSequence,
           snapshot.getSequence());
     }
+    byte[] ownMarker =
+        ByteString.copyFrom(marker)
+            .concat(ValueCodec.encodeUuid(snapshot.getWarehouseId()).toByteString())
+            .concat(ByteString.copyFromUtf8(pad(snapshot.getSequence())))
+            .toByteArray();
+    replaceForRestore(store, SlotNames.FIRST_NAME, marker, ownMarker);
     replaceForRestore(
         store,
         name,
@@ -110,6 +114,15 @@ public final class LogStore {
         earlierSequences.headSet(snapshot.getSequence()).stream()
             .map(LogStore::getCheckpointName)
             .toList());
+  }
+
+  /** Returns the sequence of the last run that has appended to {@code marker}, or else 0. */
+  private static long parseAppendedSequence(byte[] marker) {
+    String suffix =
+        ByteString.copyFrom(marker)
+            .substring(Math.max(0, marker.length - SEQUENCE_DIGITS))
+            .toStringUtf8();
+    return suffix.matches("\\d{" + SEQUENCE_DIGITS + "}") ? Long.parseLong(suffix) : 0;
   }
 
   /** {@code expected} is null for an absent object. */

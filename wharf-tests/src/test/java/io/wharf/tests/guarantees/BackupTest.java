@@ -489,6 +489,81 @@ class BackupTest {
     assertThat(stallIndex).isGreaterThan(10);
   }
 
+  /** The rerun's warehouse purges a customer while the first run stalls before its first file. */
+  @Test
+  void purgedFileThatStalledRestoreCopiesAgainIsUnusedAndCollected(@TempDir Path nodes)
+      throws Exception {
+    client.execute("ALTER TABLE shipments SET (erase_key = 'customer')");
+    Snapshot saved = Backup.run(source, backup, false).snapshot();
+    List<String> names =
+        saved.findTable("public", "shipments").getFiles().stream()
+            .map(version -> version.file().objectName())
+            .toList();
+    FutureTask<Void> rerun =
+        new FutureTask<>(
+            () -> {
+              Restore.run(backup, restored, null, true);
+              try (InProcessCluster copy = new InProcessCluster(nodes.resolve("a"), restored)) {
+                SqlClient session = copy.connect(0);
+                session.execute(
+                    "ERASE FROM shipments WHERE customer IN (SELECT generate_series(0, 99))", "OPTIMIZE shipments PURGE");
+                vacuumUntilDeleted(session, names);
+              }
+              return null;
+            });
+    Runnable stall =
+        () -> {
+          synchronized (rerun) {
+            rerun.run();
+          }
+        };
+
+    assertThatThrownBy(
+            () -> Restore.run(backup, runBeforeWrites(restored, "data/", stall), null, true))
+        .hasMessageContaining("holds a warehouse");
+
+    rerun.get();
+    // Expected to fail, as an open bug: the files are back until the next collection.
+    assertThatThrownBy(
+            () -> assertThat(listNames(restored, "data/")).doesNotContainAnyElementsOf(names))
+        .hasMessageContaining("but found");
+    try (InProcessCluster copy = new InProcessCluster(nodes.resolve("b"), restored)) {
+      SqlClient session = copy.connect(0);
+      assertThat(session.queryLong("SELECT count(*) FROM shipments WHERE customer = 42")).isZero();
+      vacuumUntilDeleted(session, names);
+    }
+  }
+
+  private void vacuumUntilDeleted(SqlClient session, List<String> names) {
+    Concurrency.waitUntil(
+        "the purged files are deleted",
+        () -> {
+          session.execute("VACUUM shipments");
+          return listNames(restored, "data/").stream().noneMatch(names::contains);
+        });
+  }
+
+  /** Only the first run repeats a later erasure, so its checkpoint has the higher version. */
+  @Test
+  void rerunCannotStartLogBelowCheckpointOfStalledRestore() throws IOException {
+    client.execute(
+        "DROP TABLE shipments",
+        "CREATE TABLE names WITH (erase_key = 'id') AS SELECT generate_series(1, 2) AS id");
+    Backup.run(source, backup, false);
+    client.execute("ERASE FROM names WHERE id = 1");
+    AtomicReference<Throwable> rerunFailure = new AtomicReference<>();
+    ObjectStore stallingTarget =
+        runBeforeWrites(
+            restored,
+            "checkpoints/",
+            () -> rerunFailure.set(catchThrowable(() -> Restore.run(backup, restored, null, true))));
+
+    catchThrowable(() -> Restore.run(backup, stallingTarget, source, true));
+
+    assertThat(Verifier.verify(restored, true).corruptions()).isEmpty();
+    assertThat(rerunFailure.get()).hasMessageContaining("an interrupted restore reached version");
+  }
+
   /**
    * An update stalls before the first write under {@code prefix}, while a row is erased and purged.
    * It continues after a newer update, or just before that one's snapshot.

@@ -1,11 +1,14 @@
 package io.wharf.tests.guarantees;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.wharf.storage.ForwardingObjectStore;
 import io.wharf.storage.MemoryObjectStore;
 import io.wharf.storage.ObjectNames;
 import io.wharf.storage.ObjectStore;
+import io.wharf.table.backup.Backup;
+import io.wharf.table.backup.Restore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -27,30 +30,7 @@ class VersionedStorePurgeTest {
 
   @BeforeEach
   void startCluster(@TempDir Path directory) throws IOException {
-    ObjectStore store =
-        new ForwardingObjectStore(new MemoryObjectStore()) {
-          @Override
-          public void delete(String name) throws IOException {
-            super.delete(name);
-            if (name.startsWith(ObjectNames.DATA_PREFIX)) {
-              noncurrentNames.add(name);
-            }
-          }
-
-          @Override
-          public List<ObjectInfo> listNoncurrentVersions(String prefix) {
-            return noncurrentNames.stream()
-                .filter(name -> name.startsWith(prefix))
-                .map(name -> new ObjectInfo(name, 1))
-                .toList();
-          }
-
-          @Override
-          public void deleteNoncurrentVersions(String prefix, Predicate<String> nameFilter) {
-            noncurrentNames.removeIf(name -> name.startsWith(prefix) && nameFilter.test(name));
-          }
-        };
-    cluster = new InProcessCluster(directory, store);
+    cluster = new InProcessCluster(directory, createVersionedStore(noncurrentNames));
     client = cluster.connect(0);
     client.execute(
         "CREATE TABLE t WITH (erase_key = 'id') AS SELECT n::bigint * n * 1000003 AS id FROM generate_series(1, 20000) n");
@@ -122,6 +102,49 @@ class VersionedStorePurgeTest {
     client.execute("DROP TABLE staging", COLLECT_ALL);
 
     assertThat(noncurrentNames).doesNotContainAnyElementsOf(originalNames);
+  }
+
+  @Test
+  void rerunOfRestoreDeletesVersionsOfOlderBackup() throws IOException {
+    ObjectStore older = new MemoryObjectStore();
+    Backup.run(cluster.store, older, false);
+    client.execute("UPDATE t SET id = 1000003 WHERE id = 4000012");
+    purgeCustomer();
+    ObjectStore newer = new MemoryObjectStore();
+    Backup.run(cluster.store, newer, false);
+    Set<String> restoredVersions = ConcurrentHashMap.newKeySet();
+    ObjectStore restored = createVersionedStore(restoredVersions);
+    assertThatThrownBy(() -> Restore.run(older, restored, cluster.store, false))
+        .hasMessageContaining("Restore a newer backup");
+
+    Restore.run(newer, restored, cluster.store, false);
+
+    assertThat(restoredVersions).isEmpty();
+  }
+
+  private static ObjectStore createVersionedStore(Set<String> noncurrentNames) {
+    return        new ForwardingObjectStore(new MemoryObjectStore()) {
+          @Override
+          public void delete(String name) throws IOException {
+            super.delete(name);
+            if (name.startsWith(ObjectNames.DATA_PREFIX)) {
+              noncurrentNames.add(name);
+            }
+          }
+
+          @Override
+          public List<ObjectInfo> listNoncurrentVersions(String prefix) {
+            return noncurrentNames.stream()
+                .filter(name -> name.startsWith(prefix))
+                .map(name -> new ObjectInfo(name, 1))
+                .toList();
+          }
+
+          @Override
+          public void deleteNoncurrentVersions(String prefix, Predicate<String> nameFilter) {
+            noncurrentNames.removeIf(name -> name.startsWith(prefix) && nameFilter.test(name));
+          }
+        };
   }
 
   private void purgeCustomer() {

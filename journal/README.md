@@ -51,6 +51,7 @@ The reviews and independent tests that the entries mention were run by models.
 - [backup](backup.md): backup, restore and verification.
 - [table-lineage](table-lineage.md): following a table's rows for a restore.
 - [column-lineage](column-lineage.md): finding the columns that filled an erase key.
+- [restore-lost-rows](restore-lost-rows.md): restoring rows that may have been erased under another key.
 - [revert](revert.md): undoing one commit.
 
 ## Erasure

@@ -10,4 +10,6 @@
 
 **Failed attempts.** Accepting such a table [revived customers](restore-misses-renamed-key.md) whose key had come from a lookup, and so did accepting it only if that column had been compared. Both were undone, because a refusal loses nothing.
 
+**Now only for models.** Any other table that loses values in such a rebuild is [refused on purpose](../restore-lost-rows.md), whatever its columns are called. So the script now derives `promotions` from another table.
+
 **Test.** `RestoreColumnLineageTest.acceptsRebuiltTableWithUnrelatedColumnOfKeyName` has the fixed cases. `restore_refuses_unrelated_id_column.py` is expected to fail.

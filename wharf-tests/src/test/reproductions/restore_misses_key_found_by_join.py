@@ -1,4 +1,4 @@
-"""`restore --erasures-from` revives the rows of a rebuilt table that a statement archived under a key which it found by another column.
+"""`restore --erasures-from` must not revive the rows of a rebuilt table that a statement archived under a key which it found by another column.
 
 The statement has the shape of any join with a dimension. Control: it joins on the key.
 """

@@ -1,4 +1,4 @@
-"""`restore --erasures-from` revives a customer whom a client moved out of a table that was then rebuilt, or whose key it transformed.
+"""`restore --erasures-from` must not revive a customer whom a client moved out of a table that was then rebuilt, or whose key it transformed.
 
 The log of either case equals that of an unrelated INSERT. Control: the table is dropped, and the key keeps its value.
 """

@@ -1,4 +1,4 @@
-"""`restore --erasures-from` must not refuse a rebuilt table without customers, whose `id` column is unrelated to the erase key `id`.
+"""`restore --erasures-from` must not refuse a model without customers, whose `id` column is unrelated to the erase key `id`.
 
 One UPDATE of `customers` reads `promotions`, a rebuild removes promotion 42, and customer 42 is erased.
 Control: the column of `promotions` has the name `promotion_id`.
@@ -8,7 +8,7 @@ from _wire import run_statements
 from harness import IS_CONTROL, expect_equal, run_case
 
 COLUMN = "promotion_id" if IS_CONTROL else "id"
-QUERY = f"SELECT g::bigint {COLUMN}, 'promotion' || g title FROM generate_series(%d, 100) g"
+QUERY = f"SELECT g::bigint {COLUMN}, 'promotion' || g title FROM campaigns WHERE g >= %d"
 
 
 def check_restore() -> None:
@@ -16,7 +16,7 @@ def check_restore() -> None:
         with Nodes(directory) as nodes:
             nodes.start_node("coordinator", 0, directory / "store")
             with nodes.connect() as connection:
-                run_statements(connection, f"CREATE TABLE promotions AS {QUERY % 1}",
+                run_statements(connection, "CREATE TABLE campaigns AS SELECT generate_series(1, 100) g", f"CREATE TABLE promotions AS {QUERY % 1}",
                                "CREATE TABLE customers WITH (erase_key = 'id') AS SELECT g::bigint id, 70 promotion, '' offer FROM generate_series(40, 45) g")
                 run_wharf("backup", "--store", directory / "store", "--to", directory / "backup", check=True)
                 run_statements(connection, f"UPDATE customers SET offer = title FROM promotions p WHERE p.{COLUMN} = promotion",

@@ -163,6 +163,12 @@ public record TableLineage(
     return sequencesByEvent.containsKey(Event.of(getName(table), Kind.LOAD));
   }
 
+  public boolean hasRenameTo(TableDefinition table) {
+    Name name = getName(table);
+    return sequencesByEvent.keySet().stream()
+        .anyMatch(event -> event.kind == Kind.RENAME && event.target.equals(name));
+  }
+
   TableLineage withColumns(ColumnLineage next) {
     return new TableLineage(startSequence, sequencesByEvent, next);
   }

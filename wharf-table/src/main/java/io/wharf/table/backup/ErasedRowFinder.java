@@ -61,6 +61,19 @@ final class ErasedRowFinder {
     return hashes;
   }
 
+  /** Reads a file of tombstones that no log entry describes. */
+  static Set<Value> readHashes(ObjectStore store, ObjectStore.ObjectInfo object) {
+    RangeReader input = RangeReader.of(store, object.name(), object.size());
+    ParquetFooter footer = ParquetFooter.read(input);
+    Set<Value> hashes = new HashSet<>();
+    readColumn(
+        input,
+        footer,
+        requireNonNull(Adoption.findColumn(null, footer, TableKeys.KEY_HASH.id())),
+        (hash, _) -> hashes.add(hash));
+    return hashes;
+  }
+
   /** Records the keys that {@code file} gives existing rows. Call it in commit order. */
   void addReassignments(ObjectStore store, DataFile file) {
     long[] rowIds = readRowIds(store, file, FileVersion.UNASSIGNED);
@@ -226,6 +239,14 @@ final class ErasedRowFinder {
       IntStream.range(0, file.rowCount()).forEach(position -> visitor.accept(constant, position));
       return;
     }
+    readColumn(input, footer, column, visitor);
+  }
+
+  private static void readColumn(
+      RangeReader input,
+      ParquetFooter footer,
+      ParquetColumn column,
+      ObjIntConsumer<Value> visitor) {
     ColumnReader reader = new ColumnReader();
     for (RowGroup group : footer.getRowGroups()) {
       reader.open(input, group.getChunk(column));

@@ -78,7 +78,21 @@ final class KeptKeyFinder {
       TableDefinition owner,
       ObjectStore liveStore,
       Supplier<Map<TableState, List<Field>>> liveColumnFinder) {
-    ColumnTest test = new ColumnTest(column, TableKeys.listTombstoneSets(owner));
+    return mayReviveValue(
+        new ColumnTest(column, TableKeys.listTombstoneSets(owner)), liveStore, liveColumnFinder);
+  }
+
+  /** Returns whether {@code field} keeps any value that no live column has. */
+  boolean mayReviveValue(
+      Field field, ObjectStore liveStore, Supplier<Map<TableState, List<Field>>> liveColumnFinder) {
+    return mayReviveValue(
+        new ColumnTest(new KeyColumn(field, true), List.of()), liveStore, liveColumnFinder);
+  }
+
+  private boolean mayReviveValue(
+      ColumnTest test,
+      ObjectStore liveStore,
+      Supplier<Map<TableState, List<Field>>> liveColumnFinder) {
     if (passedTests.contains(test)) {
       return false;
     }

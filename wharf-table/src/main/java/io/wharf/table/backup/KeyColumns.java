@@ -69,6 +69,22 @@ final class KeyColumns {
     return selectColumns(table, findDirectSources(target, column));
   }
 
+  /**
+   * Returns whether all recorded values of {@code column} lead back to {@code table}. A column that
+   * was only compared with it, or with a literal, shows that they may not.
+   */
+  boolean isFilledOnlyFrom(TableDefinition table, Name target, String column) {
+    Set<Source> directSources = findDirectSources(target, column);
+    return directSources.stream()
+            .noneMatch(
+                source -> listDirectSources(table, source.table(), source.column()).isEmpty())
+        && findSources(target, column).stream()
+            .allMatch(
+                source ->
+                    directSources.contains(
+                        new Source(source.table(), source.column(), source.isComputed(), true)));
+  }
+
   /** Returns whether {@code column} of {@code target} is recorded to continue {@code field}. */
   boolean hasUnchangedCopy(TableDefinition table, Field field, Name target, String column) {
     return findDirectSources(target, column)

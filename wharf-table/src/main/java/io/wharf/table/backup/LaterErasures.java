@@ -17,6 +17,7 @@ import io.wharf.storage.ObjectNames;
 import io.wharf.storage.ObjectStore;
 import io.wharf.storage.file.DataFile;
 import io.wharf.storage.file.DeletionVector;
+import io.wharf.storage.file.FileVersion;
 import io.wharf.table.DomainIndex;
 import io.wharf.table.Snapshot;
 import io.wharf.table.SnapshotEditor;
@@ -30,8 +31,11 @@ import io.wharf.table.log.LogAudit;
 import io.wharf.table.log.SlotNames;
 import io.wharf.table.log.TailMarker;
 import io.wharf.table.model.Change;
+import io.wharf.table.model.ErasureGuard.Name;
 import io.wharf.table.model.SequenceRanges;
 import io.wharf.table.model.StatementSummary;
+import io.wharf.type.Type;
+import io.wharf.type.TypeKind;
 import io.wharf.type.Value;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -79,6 +83,7 @@ final class LaterErasures {
   private final Map<TombstoneSet, RestoredSet> loadedSets = new HashMap<>();
   private final Set<Long> addedDomainIds = new HashSet<>();
   private final Set<String> unprovenCauses = new TreeSet<>();
+  private final Set<String> outdatedModelNames = new TreeSet<>();
 
   private LaterErasures(Snapshot saved, byte[] savedBytes, ObjectStore source, ObjectStore target)
       throws IOException {
@@ -137,7 +142,9 @@ final class LaterErasures {
           source.list(ObjectNames.getTablePrefix(table.getDefinition().id()))) {
         ObjectNames.ParsedName name = ObjectNames.parse(object.name());
         if (name != null
+            && name.kind() == ObjectNames.Kind.PARQUET
             && name.startSequence() == tailSequence
+            && mayHaveUnloggedHashes(object, table)
             && source.get(SlotNames.of(newer).getName(tailSequence + 1)) == null) {
           unprovenCauses.add(
               "the log of --erasures-from ends at version %d, and has lost the ERASE that wrote \"%s\", unless that is still running or has failed"
@@ -148,13 +155,26 @@ final class LaterErasures {
     }
   }
 
+  /** Returns false for the output of a compaction of {@code tombstones}, which adds no key. */
+  private boolean mayHaveUnloggedHashes(ObjectStore.ObjectInfo object, TableState tombstones) {
+    try {
+      Set<Value> hashes = ErasedRowFinder.readHashes(source, object);
+      tombstones
+          .getFiles()
+          .forEach(version -> hashes.removeAll(ErasedRowFinder.readHashes(source, version.file())));
+      return !hashes.isEmpty();
+    } catch (WharfException | UncheckedIOException _) {
+      return true;
+    }
+  }
+
   /**
    * Returns {@code saved}, whose objects are in {@code target}, with the erasures of {@code
    * source}. Copies their tombstones, and adds them to {@code storedNames}.
    *
    * @param savedBytes the stored form of {@code saved}
    * @param allowsUnproven false to throw 0A000 if a table may lack an erasure
-   * @param warnings receives a line for each relation that the result lacks
+   * @param warnings receives a line for each relation that the result lacks, and one for its models
    */
   static Snapshot apply(
       Snapshot saved,
@@ -183,6 +203,11 @@ final class LaterErasures {
           SqlState.FEATURE_NOT_SUPPORTED,
           "%s\nRestore a newer backup. Or add --allow-unproven-erasures, and repeat these tables' erasures from your own records before you admit clients",
           String.join("\n", erasures.unprovenCauses));
+    }
+    if (!erasures.outdatedModelNames.isEmpty()) {
+      warnings.add(
+          "these tables have no erase key and were recomputed after the backup, so they may have rows of customers who were erased since: %s. Recompute them before you admit clients"
+              .formatted(String.join(", ", erasures.outdatedModelNames)));
     }
     Snapshot complete =
         Envelope.getVersion(savedBytes) < FORMAT_WITH_ORIGINALS
@@ -266,13 +291,24 @@ final class LaterErasures {
         addTombstones(definition, sets, owner);
       }
     }
-    checkTargets(
-        definition,
-        successors,
-        keptKeys,
-        successors.listErasedCopyTargets(),
-        successors::listKeyColumns,
-        "was rebuilt without keys that were erased from a table that got its rows");
+    if (!successors.hasKeptName()) {
+      checkTargets(
+          definition,
+          successors,
+          keptKeys,
+          successors.listErasedCopyTargets(),
+          successors::listKeyColumns,
+          "was rebuilt without keys that were erased from a table that got its rows");
+    } else if (!StoredViews.isStoredView(definition)
+        && mayLackRows(requireNonNull(present), table)) {
+      checkTargets(
+          definition,
+          successors,
+          keptKeys,
+          successors.listErasedCopyTargets(),
+          successors::listCopiedColumns,
+          "lost rows whose keys were erased from a table that got its rows");
+    }
     checkTargets(
         definition,
         successors,
@@ -280,6 +316,9 @@ final class LaterErasures {
         successors.listErasedReloadTargets(),
         _ -> KeyColumns.listAll(table.getDefinition()),
         "lost its name, and a client may have moved its rows to a table that has erased their keys");
+    if (present == null && !StoredViews.isStoredView(definition)) {
+      checkLostValues(definition, successors, keptKeys);
+    }
     long addedKeyCount =
         sets.stream().mapToLong(set -> set.countKeysOutside(table.getDefinition())).sum();
     if (addedKeyCount > 0) {
@@ -347,6 +386,57 @@ final class LaterErasures {
         }
       }
     }
+  }
+
+  /**
+   * A client or a join can give rows a key that none of their columns has. So beside an erasure of
+   * such keys, a table that the source no longer has may keep only the values that are still live.
+   * Each run of a model removes values, so a model is only reported.
+   */
+  private void checkLostValues(
+      TableDefinition restored, TableSuccessors successors, KeptKeyFinder keptKeys) {
+    Field key = TableKeys.findEraseKey(restored);
+    Name target =
+        successors.findUntracedTarget(
+            other -> key != null && repeatsErasures(restored, new KeyColumn(key, false), other));
+    if (target == null) {
+      return;
+    }
+    if (successors.isModel()) {
+      if (key == null && newer.findTable(restored.schemaName(), restored.name()) != null) {
+        outdatedModelNames.add("\"%s.%s\"".formatted(restored.schemaName(), restored.name()));
+      }
+      return;
+    }
+    restored.fields().stream()
+        .filter(field -> !isPointInTime(field.type()))
+        .filter(
+            field ->
+                keptKeys.mayReviveValue(field, source, () -> successors.findLiveColumns(field)))
+        .findFirst()
+        .ifPresent(
+            field ->
+                addUnprovenCause(
+                    restored,
+                    "was dropped, or rebuilt without values of column \"%s\", and its rows may have reached \"%s.%s\" under keys that were erased there"
+                        .formatted(field.name(), target.schemaName(), target.name())));
+  }
+
+  /** A rebuilt calendar or time of loading changes these values, and they identify no customer. */
+  private static boolean isPointInTime(Type type) {
+    return type.kind() == TypeKind.DATE
+        || type.kind() == TypeKind.TIMESTAMP
+        || type.kind() == TypeKind.TIMESTAMPTZ;
+  }
+
+  /** Returns false if {@code present} has all rows of {@code table}, in the same files. */
+  private static boolean mayLackRows(TableState present, TableState table) {
+    return table.getFiles().stream()
+        .anyMatch(
+            version -> {
+              FileVersion live = present.findFile(version.file().id());
+              return live == null || !live.deleted().equals(version.deleted());
+            });
   }
 
   /** Returns whether the restore erases all keys of {@code other} from {@code column} anyway. */

@@ -30,6 +30,9 @@ final class LineageGraph {
   /** By target, the names that were renamed or copied to it. */
   private final Map<Name, List<Name>> sourcesByName = new HashMap<>();
 
+  /** By target, the last sequence at which each name was renamed to it, also before the backup. */
+  private final Map<Name, Map<Name, Long>> renamesByTarget = new HashMap<>();
+
   private final boolean isComplete;
   private final Set<Name> liveNames;
 
@@ -50,6 +53,11 @@ final class LineageGraph {
         .sequencesByEvent()
         .forEach(
             (event, sequence) -> {
+              if (event.kind() == Kind.RENAME) {
+                renamesByTarget
+                    .computeIfAbsent(event.target(), _ -> new HashMap<>())
+                    .put(event.name(), sequence);
+              }
               if (event.kind() == Kind.COPY || sequence > saved.getSequence()) {
                 eventsByName.computeIfAbsent(event.name(), _ -> new ArrayList<>()).add(event);
                 if (!event.target().equals(event.name())) {
@@ -114,6 +122,34 @@ final class LineageGraph {
   /** Returns the names to which a client may have moved the rows of {@code start}. */
   Set<Name> findReloadNames(Name start) {
     return hasLaterEvent(start, Kind.REMOVAL) ? loadTargetNames : Set.of();
+  }
+
+  Set<Name> getLoadTargetNames() {
+    return loadTargetNames;
+  }
+
+  /** Returns the names that were renamed to {@code target} after {@code sequence}. */
+  List<Name> listRenamedNames(Name target, long sequence) {
+    return renamesByTarget.getOrDefault(target, Map.of()).entrySet().stream()
+        .filter(rename -> rename.getValue() > sequence)
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  /**
+   * Returns whether the tables that took {@code name} after {@code sequence} were filled from other
+   * tables, none of which has got rows from under that name.
+   */
+  boolean isRecomputed(Name name, long sequence) {
+    List<Name> renamedNames = listRenamedNames(name, sequence);
+    return (renamedNames.isEmpty() ? List.of(name) : renamedNames)
+        .stream()
+            .map(filled -> sourcesByName.getOrDefault(filled, List.of()))
+            .allMatch(
+                sources ->
+                    !sources.isEmpty()
+                        && sources.stream()
+                            .noneMatch(source -> findSourceNames(source).contains(name)));
   }
 
   /** Returns those of {@link #findSuccessorNames} that recorded renames and copies reach. */

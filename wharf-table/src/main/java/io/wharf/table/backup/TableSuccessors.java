@@ -21,8 +21,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The other tables whose later erasures may concern the rows that {@code table} has in a backup.
@@ -180,10 +182,13 @@ final class TableSuccessors {
   List<KeyColumn> listKeyColumns(ErasedTarget target) {
     boolean hasAssignedKeys = hasLaterReassignments(graph.findLaterNames(target.name()));
     List<KeyColumn> sources = keyColumns.listSources(table, target.name(), target.keyName());
-    return (sources.isEmpty() ? listUnexplainedNamesake(target) : sources)
-        .stream()
-            .map(column -> new KeyColumn(column.field(), column.isComputed() || hasAssignedKeys))
-            .toList();
+    boolean hasDirectSource =
+        !keyColumns.listDirectSources(table, target.name(), target.keyName()).isEmpty();
+    return Stream.concat(
+            sources.stream(),
+            hasDirectSource ? Stream.empty() : listUnexplainedNamesake(target).stream())
+        .map(column -> new KeyColumn(column.field(), column.isComputed() || hasAssignedKeys))
+        .toList();
   }
 
   /**
@@ -205,14 +210,60 @@ final class TableSuccessors {
     return listErasedTargets(graph.findReloadNames(Name.of(table)));
   }
 
-  /**
-   * Returns the tables with later erasures that statements filled from a replaced {@code table}.
-   */
+  /** Returns the tables with later erasures that statements filled from {@code table}. */
   List<ErasedTarget> listErasedCopyTargets() {
-    if (hasKeptName) {
-      return List.of();
-    }
     return listErasedTargets(graph.findDerivedNames(Name.of(table)));
+  }
+
+  /**
+   * Returns a table with later erasures that may have got rows of {@code table} under a key that
+   * the lineage does not lead back to them, or null if there is none.
+   *
+   * @param isRepeated accepts the tables whose erasures the restore repeats on {@code table}
+   */
+  @Nullable Name findUntracedTarget(Predicate<ErasedTarget> isRepeated) {
+    Set<Name> targetNames = graph.findDerivedNames(Name.of(table));
+    targetNames.addAll(graph.getLoadTargetNames());
+    return Stream.concat(
+            listErasedTargets(targetNames).stream()
+                .filter(isRepeated.negate())
+                .filter(
+                    target ->
+                        graph.getLoadTargetNames().contains(target.name())
+                            || !keyColumns.isFilledOnlyFrom(table, target.name(), target.keyName()))
+                .map(ErasedTarget::name),
+            graph.streamLaterEvents(targetNames, Kind.ERASURE).map(Event::name).sorted())
+        .findFirst()
+        .orElse(null);
+  }
+
+  /**
+   * Returns whether {@code table}, which the source no longer has, is a version of a model: a table
+   * that is recomputed from other tables. A backup may have the version that a run has set aside.
+   */
+  boolean isModel() {
+    Name name = Name.of(table);
+    if (newer.findTable(table.schemaName(), table.name()) == null) {
+      return graph.listRenamedNames(name, 0).stream()
+          .anyMatch(
+              former ->
+                  saved.findTable(former.schemaName(), former.name()) != null
+                      && graph.isRecomputed(former, 0));
+    }
+    // A table that a client had filled is the only record of its rows, whatever has replaced it.
+    return graph.isRecomputed(name, saved.getSequence())
+        && (!saved.getLineage().hasLoad(table) || saved.getLineage().hasRenameTo(table));
+  }
+
+  boolean hasKeptName() {
+    return hasKeptName;
+  }
+
+  /** Returns those of {@link #listKeyColumns} whose values can be tested against tombstones. */
+  List<KeyColumn> listCopiedColumns(ErasedTarget target) {
+    return keyColumns.listSources(table, target.name(), target.keyName()).stream()
+        .filter(column -> !column.isComputed())
+        .toList();
   }
 
   /**
@@ -220,22 +271,36 @@ final class TableSuccessors {
    * later names. Those that fill the key of {@code target} in its place count too.
    */
   Map<TableState, List<Field>> findLiveColumns(KeyColumn column, ErasedTarget target) {
-    Map<TableState, List<Field>> fieldsByHolder = new LinkedHashMap<>();
     // Each part of a composite key may occur in other rows.
     if (column.isComputed()
         && keyColumns.listSources(table, target.name(), target.keyName()).stream()
                 .filter(KeyColumn::isComputed)
                 .count()
             > 1) {
-      return fieldsByHolder;
+      return Map.of();
     }
+    return findLiveColumns(
+        column.field(),
+        (live, field) ->
+            !column.isComputed()
+                && keyColumns.hasUnchangedCopy(live, field, target.name(), target.keyName()));
+  }
+
+  /** Returns the live columns that continue {@code column}. */
+  Map<TableState, List<Field>> findLiveColumns(Field column) {
+    return findLiveColumns(column, (_, _) -> false);
+  }
+
+  private Map<TableState, List<Field>> findLiveColumns(
+      Field column, BiPredicate<TableDefinition, Field> isSubstitute) {
+    Map<TableState, List<Field>> fieldsByHolder = new LinkedHashMap<>();
     for (TableState holder : streamHolders(newer, graph.findLaterNames(Name.of(table))).toList()) {
       TableDefinition live = holder.getDefinition();
       fieldsByHolder.put(
           holder,
           live.fields().stream()
               .filter(field -> !field.type().isNested())
-              .filter(field -> continuesColumn(live, field, column, target))
+              .filter(field -> continuesColumn(live, field, column, isSubstitute))
               .toList());
     }
     return fieldsByHolder;
@@ -243,13 +308,15 @@ final class TableSuccessors {
 
   /** A live column that has also got values of another column of {@code table} proves nothing. */
   private boolean continuesColumn(
-      TableDefinition live, Field field, KeyColumn column, ErasedTarget target) {
+      TableDefinition live,
+      Field field,
+      Field column,
+      BiPredicate<TableDefinition, Field> isSubstitute) {
     Name name = Name.of(live);
     return keyColumns.listDirectSources(table, name, field.name()).stream()
-            .allMatch(source -> source.field().id() == column.field().id())
-        && (keyColumns.hasUnchangedCopy(table, column.field(), name, field.name())
-            || (!column.isComputed()
-                && keyColumns.hasUnchangedCopy(live, field, target.name(), target.keyName())));
+            .allMatch(source -> source.field().id() == column.id())
+        && (keyColumns.hasUnchangedCopy(table, column, name, field.name())
+            || isSubstitute.test(live, field));
   }
 
   /** A dropped table with tombstones of its own is refused as a successor of some table. */

@@ -86,7 +86,8 @@ public final class LogStore {
     NavigableSet<Long> earlierSequences = listCheckpoints(store);
     long reachedSequence =
         Math.max(
-            parseAppendedSequence(marker), earlierSequences.isEmpty() ? 0 : earlierSequences.last());
+            parseAppendedSequence(marker),
+            earlierSequences.isEmpty() ? 0 : earlierSequences.last());
     if (reachedSequence > snapshot.getSequence()) {
       throw WharfException.format(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,

@@ -506,7 +506,8 @@ class BackupTest {
               try (InProcessCluster copy = new InProcessCluster(nodes.resolve("a"), restored)) {
                 SqlClient session = copy.connect(0);
                 session.execute(
-                    "ERASE FROM shipments WHERE customer IN (SELECT generate_series(0, 99))", "OPTIMIZE shipments PURGE");
+                    "ERASE FROM shipments WHERE customer IN (SELECT generate_series(0, 99))",
+                    "OPTIMIZE shipments PURGE");
                 vacuumUntilDeleted(session, names);
               }
               return null;
@@ -556,7 +557,8 @@ class BackupTest {
         runBeforeWrites(
             restored,
             "checkpoints/",
-            () -> rerunFailure.set(catchThrowable(() -> Restore.run(backup, restored, null, true))));
+            () ->
+                rerunFailure.set(catchThrowable(() -> Restore.run(backup, restored, null, true))));
 
     catchThrowable(() -> Restore.run(backup, stallingTarget, source, true));
 

@@ -4,11 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.wharf.error.SqlState;
+import io.wharf.schema.TableDefinition;
+import io.wharf.schema.TableKeys;
 import io.wharf.storage.AdoptingObjectStore;
 import io.wharf.storage.ExternalFiles;
 import io.wharf.storage.MemoryObjectStore;
+import io.wharf.storage.ObjectNames;
+import io.wharf.storage.ObjectNames.Kind;
 import io.wharf.storage.ObjectStore;
 import io.wharf.storage.S3Options;
+import io.wharf.table.Snapshot;
+import io.wharf.table.TableState;
 import io.wharf.table.backup.Backup;
 import io.wharf.table.backup.Restore;
 import io.wharf.table.format.Envelope;
@@ -345,6 +351,36 @@ class LaterErasuresTest {
         .hasFieldOrPropertyWithValue("sqlState", SqlState.FEATURE_NOT_SUPPORTED)
         .hasMessageContaining("has lost");
     Restore.run(backup, restored, source, true);
+  }
+
+  /** The objects have the names of a statement that began at the log's last version. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void takesUncommittedTombstonesForLostEraseOnlyIfTheyAreNew(boolean isNew) throws IOException {
+    client.execute(ERASE, "CREATE TABLE o (id bigint) WITH (erase_key = 'id')");
+    client.execute("ERASE FROM o WHERE id = 1");
+    cluster.close();
+    ObjectStore source = cluster.store;
+    cluster = new InProcessCluster(directory.resolve("unused"));
+    Snapshot last = StoreAudit.openLog(source).getLatest();
+    TableState copied = findTombstones(last, isNew ? "o" : "t");
+    byte[] content = source.getExisting(copied.getFiles().getFirst().file().objectName());
+    long tableId = findTombstones(last, "t").getDefinition().id();
+    for (Kind kind : List.of(Kind.PARQUET, Kind.INDEX, Kind.MAP)) {
+      source.putIfAbsent(ObjectNames.create(tableId, last.getSequence(), kind), content);
+    }
+
+    if (isNew) {
+      assertThatThrownBy(() -> Restore.run(backup, restored, source, false))
+          .hasMessageContaining("has lost the ERASE");
+    } else {
+      assertThat(Restore.run(backup, restored, source, false).warnings()).isEmpty();
+    }
+  }
+
+  private static TableState findTombstones(Snapshot snapshot, String tableName) {
+    TableDefinition table = snapshot.findTable("public", tableName).getDefinition();
+    return snapshot.findTable(TableKeys.listTombstoneSets(table).getFirst().describeTable().id());
   }
 
   private void assertRefusal() {

@@ -31,6 +31,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RestoreColumnLineageTest {
   private static final String ERASE = "ERASE FROM sales WHERE id = 42;";
   private static final String COPY = "INSERT INTO sales SELECT customer FROM orders;";
+  private static final String MAKE_MODEL =
+      "ALTER TABLE orders RENAME TO landing; CREATE TABLE orders_tmp AS TABLE landing; ALTER TABLE orders_tmp RENAME TO orders";
 
   @TempDir Path directory;
   private final ObjectStore backup = new MemoryObjectStore();
@@ -233,14 +235,15 @@ class RestoreColumnLineageTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "TABLE orders|" + COPY,
-        "TABLE orders|INSERT INTO sales SELECT code::bigint FROM orders;",
-        "SELECT id, customer AS buyer FROM orders|SELECT 1;",
-        "SELECT person AS buyer FROM people|INSERT INTO sales SELECT buyer FROM orders;"
+        "|TABLE orders|" + COPY,
+        "|TABLE orders|INSERT INTO sales SELECT code::bigint FROM orders;",
+        "|SELECT id, customer AS buyer, code FROM orders|SELECT 1;",
+        MAKE_MODEL
+            + "|SELECT person AS buyer FROM people|INSERT INTO sales SELECT buyer FROM orders;"
       })
   void acceptsRebuiltTableThatStillHasTheValues(String script) throws IOException {
     String[] parts = script.split("\\|", -1);
-    runAroundBackup("|" + COPY + formatRebuild(parts[0]) + parts[1] + ERASE);
+    runAroundBackup(parts[0] + "|" + COPY + formatRebuild(parts[1]) + parts[2] + ERASE);
 
     assertAcceptance();
   }
@@ -249,7 +252,7 @@ class RestoreColumnLineageTest {
   @ValueSource(
       strings = {
         "ALTER TABLE orders RENAME TO purchases",
-        "DROP TABLE orders; CREATE TABLE orders AS SELECT 1 AS id"
+        "DROP TABLE orders; CREATE TABLE orders (id, customer, code) AS VALUES (1, 42, '042'), (2, 7, '007')"
       })
   void acceptsLoadBesideTableWhoseValuesAreStillLive(String statements) throws IOException {
     runAroundBackup(

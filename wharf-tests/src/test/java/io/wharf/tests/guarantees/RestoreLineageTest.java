@@ -257,6 +257,26 @@ class RestoreLineageTest {
             + "DROP TABLE raw; ERASE FROM DOMAIN d WHERE VALUE = 8;"
             + SWAP_MEMBER_ALONE
             + "|7 null, 42 null",
+        "ALTER TABLE raw RENAME customer TO buyer|MERGE INTO keyed USING raw ON false WHEN NOT MATCHED THEN INSERT VALUES (raw.buyer);"
+            + "DROP TABLE raw; ERASE FROM keyed WHERE buyer = 1|7, 42",
+        "|INSERT INTO member TABLE raw; DROP TABLE raw; ERASE FROM DOMAIN d WHERE VALUE = 1|7, 42"
+      })
+  void needsConsentForLostValuesBesideErasedLoadTarget(String script) throws IOException {
+    runAroundBackup(script);
+
+    assertThatThrownBy(() -> Restore.run(backup, restored, cluster.store, false))
+        .hasFieldOrPropertyWithValue("sqlState", SqlState.FEATURE_NOT_SUPPORTED)
+        .hasMessageMatching(
+            ".*public.raw.* rebuilt without values of column .*\\nRestore a newer.*");
+    Restore.run(backup, restored, cluster.store, true);
+
+    assertRestoredRows(script.substring(script.lastIndexOf('|') + 1));
+  }
+
+  /** The expected rows of {@code raw} follow the second bar. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
         JOIN_RAW + "|INSERT INTO member VALUES (8); DROP TABLE raw;" + ERASE_DOMAIN + "|7",
         JOIN_RAW
             + "|ALTER TABLE raw RENAME customer TO client;"
@@ -313,9 +333,9 @@ class RestoreLineageTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "ALTER TABLE raw RENAME customer TO buyer|MERGE INTO keyed USING raw ON false WHEN NOT MATCHED THEN INSERT VALUES (raw.buyer);"
-            + "DROP TABLE raw; ERASE FROM keyed WHERE buyer = 1|7, 42",
-        "|INSERT INTO member TABLE raw; DROP TABLE raw; ERASE FROM DOMAIN d WHERE VALUE = 1|7, 42",
+        "CREATE TABLE merged (buyer bigint) WITH (erase_key = 'buyer')|MERGE INTO merged USING raw ON false WHEN NOT MATCHED THEN INSERT VALUES (customer);"
+            + "DROP TABLE raw; ERASE FROM merged WHERE buyer = 1|7, 42",
+        "CREATE TABLE merged (LIKE member INCLUDING ALL)|INSERT INTO merged TABLE raw; DROP TABLE raw; ERASE FROM DOMAIN d WHERE VALUE = 1|7, 42",
         "ALTER TABLE raw SET (erase_key = 'customer')|"
             + DERIVE_TOTALS
             + "ERASE FROM raw WHERE customer = 42; ERASE FROM totals WHERE customer = 42|7"

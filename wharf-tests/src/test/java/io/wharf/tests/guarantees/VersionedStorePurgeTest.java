@@ -123,28 +123,28 @@ class VersionedStorePurgeTest {
   }
 
   private static ObjectStore createVersionedStore(Set<String> noncurrentNames) {
-    return        new ForwardingObjectStore(new MemoryObjectStore()) {
-          @Override
-          public void delete(String name) throws IOException {
-            super.delete(name);
-            if (name.startsWith(ObjectNames.DATA_PREFIX)) {
-              noncurrentNames.add(name);
-            }
-          }
+    return new ForwardingObjectStore(new MemoryObjectStore()) {
+      @Override
+      public void delete(String name) throws IOException {
+        super.delete(name);
+        if (name.startsWith(ObjectNames.DATA_PREFIX)) {
+          noncurrentNames.add(name);
+        }
+      }
 
-          @Override
-          public List<ObjectInfo> listNoncurrentVersions(String prefix) {
-            return noncurrentNames.stream()
-                .filter(name -> name.startsWith(prefix))
-                .map(name -> new ObjectInfo(name, 1))
-                .toList();
-          }
+      @Override
+      public List<ObjectInfo> listNoncurrentVersions(String prefix) {
+        return noncurrentNames.stream()
+            .filter(name -> name.startsWith(prefix))
+            .map(name -> new ObjectInfo(name, 1))
+            .toList();
+      }
 
-          @Override
-          public void deleteNoncurrentVersions(String prefix, Predicate<String> nameFilter) {
-            noncurrentNames.removeIf(name -> name.startsWith(prefix) && nameFilter.test(name));
-          }
-        };
+      @Override
+      public void deleteNoncurrentVersions(String prefix, Predicate<String> nameFilter) {
+        noncurrentNames.removeIf(name -> name.startsWith(prefix) && nameFilter.test(name));
+      }
+    };
   }
 
   private void purgeCustomer() {

@@ -43,7 +43,8 @@ final class BackupSequence {
     RELOAD,
     JOIN_DOMAIN,
     REASSIGN,
-    REVERT
+    REVERT,
+    ARCHIVE_BY_CLIENT
   }
 
   /** The names of a table's two columns. */
@@ -79,9 +80,6 @@ final class BackupSequence {
 
   /** These may be in the history of any table, so their requests go to all tables. */
   private final Set<Long> reassignedKeys = new HashSet<>();
-
-  /** A restore does not follow a client that moves rows which came from a rebuilt table. */
-  private final Set<String> archiveNames = new HashSet<>();
 
   /** The tables that have an erase key in the backup. */
   private final Set<String> keyedNames = new HashSet<>();
@@ -129,8 +127,7 @@ final class BackupSequence {
             .map(Row::id)
             .collect(Collectors.toSet());
     String refusal = saved.checkRestore(erasedKeys, erasedRowIds);
-    // A compaction of tombstones that has not yet committed looks like a lost ERASE.
-    if (refusal != null && isOrdinary && !refusal.contains("unless that is still running")) {
+    if (refusal != null && isOrdinary) {
       throw new Violation(Violation.Kind.REFUSAL, refusal);
     }
     outcomeCounter.accept("restore " + (refusal == null ? "succeeded" : "refused"));
@@ -157,7 +154,7 @@ final class BackupSequence {
                       .formatted(name, columns.customer),
                   "COMMIT");
           case RENAME_TABLE -> renameTable(name);
-          case COPY, MOVE, ARCHIVE, RELOAD -> transferRows(operation, name);
+          case COPY, MOVE, ARCHIVE, ARCHIVE_BY_CLIENT, RELOAD -> transferRows(operation, name);
           case JOIN_DOMAIN ->
               tryTransaction(
                   "ALTER TABLE %s SET (erase_key = '%s', erase_domain = '#')"
@@ -312,9 +309,6 @@ final class BackupSequence {
       return false;
     }
     columnsByTable.put(other, requireNonNull(columnsByTable.remove(name)));
-    if (archiveNames.remove(name)) {
-      archiveNames.add(other);
-    }
     return true;
   }
 
@@ -323,7 +317,6 @@ final class BackupSequence {
     List<Row> rows = queryRows(name);
     if (other.equals(name)
         || rows.isEmpty()
-        || (operation == Operation.RELOAD && archiveNames.contains(name))
         || !(columnsByTable.containsKey(other) || createTable(other))) {
       return false;
     }
@@ -352,13 +345,18 @@ final class BackupSequence {
                       source.id,
                       formatRebuild(
                           name, "SELECT * FROM %s WHERE %s %% 2 = 1".formatted(name, source.id)));
+          case ARCHIVE_BY_CLIENT ->
+              "%s; %s"
+                  .formatted(
+                      formatInsert(other, rows.subList(0, 1)),
+                      formatRebuild(
+                          name,
+                          "SELECT * FROM %s WHERE (%s, %s) <> %s"
+                              .formatted(name, source.id, source.customer, rows.getFirst())));
           default -> copy;
         };
     if (!tryTransaction(script, "COMMIT")) {
       return false;
-    }
-    if (operation == Operation.ARCHIVE || archiveNames.contains(name)) {
-      archiveNames.add(other);
     }
     if (operation == Operation.MOVE || operation == Operation.RELOAD) {
       columnsByTable.remove(name);

@@ -7,7 +7,7 @@ So the former leader held the request, its own unwritten entry, and the entry th
 
 | Objects | MiB |
 |---|---|
-| 34 copies of one 3.4 MiB entry of `FORGET FILES`. Heartbeats had fetched 24 of them, and each waited to apply its own | 115 |
+| 34 copies of the 3.4 MiB entries of `FORGET FILES`. Heartbeats had fetched 24 of them, and each waited to apply its own | 115 |
 | The bytes of the request, which was already decoded | 80 |
 | A `UUID` object for each of 2.2 million digests | 65 |
 

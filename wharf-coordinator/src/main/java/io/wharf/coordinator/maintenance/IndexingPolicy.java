@@ -105,7 +105,7 @@ final class IndexingPolicy {
       }
     }
     tiers.values().forEach(tier -> addMerges(tier, jobs));
-    addRuns(jobs);
+    addRuns(jobs, FastPath.SPANNING_INDEX.getDefaultThreshold());
     return jobs;
   }
 
@@ -123,12 +123,13 @@ final class IndexingPolicy {
         jobs.add(new Job(List.of(index), List.of()));
       }
     }
-    addRuns(jobs);
+    // A background round may have covered all but a few of the outputs.
+    addRuns(jobs, 1);
     return jobs;
   }
 
-  private void addRuns(List<Job> jobs) {
-    listRuns().stream()
+  private void addRuns(List<Job> jobs, long minFileCount) {
+    listRuns(minFileCount).stream()
         .gather(Gatherers.windowFixed(MAX_INPUT_COUNT))
         .forEach(runs -> jobs.add(new Job(List.of(), runs)));
   }
@@ -156,14 +157,14 @@ final class IndexingPolicy {
   }
 
   /** Returns no run while a lookup in the uncovered files is cheap. */
-  private List<List<FileVersion>> listRuns() {
+  private List<List<FileVersion>> listRuns(long minFileCount) {
     if (definition.indexFieldIds().isEmpty()) {
       return List.of();
     }
     List<FileVersion> files = new ArrayList<>(table.listUncoveredFiles());
     files.removeIf(file -> countEntries(file) > MAX_FILE_ENTRY_COUNT);
     int minCost = definition.getProperty(TableProperty.SPANNING_INDEX_MIN_FILES);
-    if (files.size() < FastPath.SPANNING_INDEX.getDefaultThreshold()
+    if (files.size() < minFileCount
         || files.stream().mapToLong(this::estimateLookupCost).sum()
             < (table.getSpanningIndexes().isEmpty() ? minCost : minCost / INCREMENT_RATIO)) {
       return List.of();

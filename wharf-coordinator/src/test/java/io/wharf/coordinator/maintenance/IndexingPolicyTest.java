@@ -146,6 +146,16 @@ class IndexingPolicyTest {
   }
 
   @Test
+  void purgeCoversLastOutputThatBackgroundRoundLeft() {
+    addFiles(20_000, 1, List.of());
+    runJobs();
+    addFiles(1, 5_000_000, List.of());
+
+    assertThat(chooseJobs(0)).isEmpty();
+    assertThat(new IndexingPolicy(getTable()).choosePurgeJobs(snapshot.getSequence())).hasSize(1);
+  }
+
+  @Test
   void dropsKeysOfRemovedFilesAfterOneDay() {
     addFiles(20_000, 1, List.of());
     runJobs();

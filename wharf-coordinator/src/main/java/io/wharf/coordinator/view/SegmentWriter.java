@@ -8,6 +8,7 @@ import io.wharf.protocol.view.ViewShape;
 import io.wharf.sql.collection.Lists;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
+import io.wharf.table.model.ErasureBatch;
 import io.wharf.type.Value;
 import java.io.IOException;
 import java.time.Duration;
@@ -40,9 +41,15 @@ final class SegmentWriter {
       int objectCount,
       long sequence,
       int epoch,
-      long purgeSequence,
+      PurgeProgress purges,
       Set<List<Value>> partitions,
       long baseNanos) {}
+
+  /**
+   * A purge deletes every chain with constants, even if its view survives. It does so after its
+   * eviction and before its completion, so a chain outlives neither.
+   */
+  private record PurgeProgress(long evictedSequence, long completedSequence) {}
 
   private final ViewRuntime runtime;
   private final ViewRegistry registry;
@@ -102,14 +109,13 @@ final class SegmentWriter {
     int epoch = view.epoch;
     Snapshot snapshot = registry.getSnapshot();
     long nowNanos = runtime.clock().getNanos();
+    PurgeProgress purges = getPurgeProgress(view, snapshot);
     boolean continuesChain =
         last != null
             && last.epoch == epoch
             && !last.chain.isObsolete(snapshot)
             && last.chain.origin() == SegmentStore.Origin.of(view)
-            // A purge deletes every chain with constants, even if its view survives.
-            && !(last.chain.origin() == SegmentStore.Origin.LITERAL
-                && last.purgeSequence != registry.getPurgeSequence())
+            && !(last.chain.origin() == SegmentStore.Origin.LITERAL && !last.purges.equals(purges))
             && last.objectCount < MAX_CHAIN_LENGTH
             && (last.objectCount == 1 || nowNanos - last.baseNanos < MAX_DELTA_AGE.toNanos());
     Progress start =
@@ -125,7 +131,7 @@ final class SegmentWriter {
                 0,
                 snapshot.getSequence(),
                 epoch,
-                registry.getPurgeSequence(),
+                purges,
                 Set.of(),
                 nowNanos);
     try (StateMemory memory = runtime.pools().createDeltaMemory()) {
@@ -142,6 +148,14 @@ final class SegmentWriter {
       mayHaveObsoleteChains = true;
       ViewRuntime.logFailure(LOGGER, "store a segment", view, WharfException.from(e));
     }
+  }
+
+  private PurgeProgress getPurgeProgress(View view, Snapshot snapshot) {
+    return new PurgeProgress(
+        registry.getPurgeSequence(),
+        view.shape.listTables().stream()
+            .mapToLong(table -> ErasureBatch.getLastPurgeSequence(snapshot.getErasures(table.id())))
+            .reduce(0, Math::max));
   }
 
   /**
@@ -216,7 +230,7 @@ final class SegmentWriter {
         last.objectCount + (isChanged ? 1 : 0),
         sequence,
         last.epoch,
-        last.purgeSequence,
+        last.purges,
         storedPartitions,
         last.baseNanos);
   }

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.MethodOrderer;
@@ -314,9 +315,23 @@ class AutomaticViewTest extends ViewTestBase {
     awaitDeltas();
     client.execute("OPTIMIZE events PURGE");
     cluster.storeViews();
+    // A background round may store the view just before the purge deletes its chains.
+    AtomicBoolean isStoring = new AtomicBoolean();
+    cluster.setInterceptor(
+        call -> {
+          if (call.methodName().equals("list")
+              && call.objectName().equals("views/")
+              && !Thread.currentThread().getName().equals("view storage")
+              && !isStoring.getAndSet(true)) {
+            cluster.storeViews();
+            isStoring.set(false);
+          }
+          return call.action().call();
+        });
 
     client.execute("VACUUM events");
 
+    cluster.removeInterceptor();
     assertCounts(query, PARTITION_COUNT, 0);
     cluster.storeViews();
     assertThat(cluster.store.list("views/"))

@@ -162,6 +162,7 @@ The reviews and independent tests that the entries mention were run by models.
 - [mutations](mutations.md): which deliberate mistakes the tests detect.
 - [fault-test-review](fault-test-review.md): whether changes weakened the fault tests.
 - [test-run-time](test-run-time.md): the time of a test run.
+- [test-races](test-races.md): finding the tests that fail by chance.
 - [soak](soak.md): hours under load.
 - [baseline](baseline.md): the first measured version.
 - [final-measurements](final-measurements.md): the runs behind the performance pages, including the failed ones.

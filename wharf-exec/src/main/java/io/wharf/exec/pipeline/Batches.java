@@ -90,8 +90,32 @@ public final class Batches {
   /** Returns a copy for a cache, which must not hold the values of other rows. */
   public static Batch copyWithoutDictionaries(Batch batch) {
     ColumnVector[] columns = new ColumnVector[batch.columns().length];
-    Arrays.setAll(columns, i -> copyColumn(batch.getColumn(i), batch.rowCount(), 0));
-    return new Batch(batch.rowCount(), columns);
+    int rowCount = batch.rowCount();
+    Arrays.setAll(columns, i -> clearNullRows(copyColumn(batch.getColumn(i), rowCount, 0)));
+    return new Batch(rowCount, columns);
+  }
+
+  /** A NULL row may store the value of any other row. It changes the arrays of {@code copy}. */
+  private static ColumnVector clearNullRows(ColumnVector copy) {
+    boolean[] nulls = copy.nulls();
+    if (nulls == null) {
+      return copy;
+    }
+    for (int row = 0; row < nulls.length; row++) {
+      if (nulls[row]) {
+        switch (copy) {
+          case LongColumn longs -> longs.values()[row] = 0;
+          case DoubleColumn doubles -> doubles.values()[row] = 0;
+          case Int128Column wide -> {
+            wide.high()[row] = 0;
+            wide.low()[row] = 0;
+          }
+          case FlatBytesColumn flat -> flat.ends()[row] = flat.starts()[row];
+          case DictionaryColumn _ -> {} // Only an empty dictionary is kept.
+        }
+      }
+    }
+    return copy instanceof FlatBytesColumn flat ? copyBytes(flat, nulls.length, nulls) : copy;
   }
 
   /** Returns the size of a result of {@link #copy}. */

@@ -26,7 +26,9 @@ While a commit was applied, the ledger also built a list and a hash set of its 1
 |---|---|---|
 | Before | 1 of 4 | 648 MiB in one run |
 | Without the change to heartbeats | 0 of 7 | 315, 460 and 475 MiB |
-| With all changes | 0 of 4 | 474 and 475 MiB |
+| With all changes | 0 of 8 | 474 and 475 MiB |
+
+The script that found the bug passed in 3 of 3 runs. So few runs prove little against a rate of one in four, and the peaks are the better evidence.
 
 **Failed attempts.** Both came before any dump. The lock for prefetches removed one copy, and 1 of 4 runs still failed. With each file's digests in an array, 2 of 6 did.
 

@@ -148,3 +148,13 @@ SELECT parcel_id, string_agg(hub, '>') FROM (SELECT * FROM scans ORDER BY scanne
 SELECT array_agg(hub) FROM (SELECT hub, parcel_id FROM scans ORDER BY scanned_at DESC) s GROUP BY GROUPING SETS (parcel_id, (parcel_id, 1 = parcel_id)) ORDER BY parcel_id; -- rows: {C,B,A} {C,B,A} {E,D} {E,D}
 SELECT (SELECT string_agg(hub, '>') FROM (SELECT * FROM scans WHERE parcel_id = id ORDER BY scanned_at) s GROUP BY ROLLUP (parcel_id) HAVING parcel_id > 0) FROM generate_series(1, 2) id ORDER BY id; -- rows: A>B>C D>E
 SELECT count(*), string_agg(hub, '>') FROM (SELECT * FROM scans WHERE hub = '' ORDER BY scanned_at) s GROUP BY CUBE (parcel_id); -- rows: 0|NULL
+
+-- Wharf-only case: a distinct count keeps the order that the calls beside it see
+CREATE TABLE scans AS SELECT id, 'hub' || id % 40 AS hub FROM generate_series(1, 300000) id;
+SELECT array_agg(id) = ARRAY(SELECT generate_series(300000, 100001, -1)), count(DISTINCT hub) FROM (SELECT * FROM scans ORDER BY id DESC LIMIT 200000) s; -- rows: t|40
+SELECT array_agg(n) = ARRAY(SELECT generate_series(1, 200000)), count(DISTINCT (random() < 2)::text) FROM generate_series(1, 200000) n; -- rows: t|1
+
+-- case: a large window without ORDER BY keeps the order of a series
+SELECT * FROM (SELECT g, lag(g) OVER () FROM generate_series(1, 400000) g) s LIMIT 2 OFFSET 70000; -- rows: 70001|70000 70002|70001
+SELECT count(*) FROM (SELECT g, previous, row_number() OVER () AS n FROM (SELECT g, lag(g) OVER () AS previous FROM generate_series(1, 400000) g) s) r WHERE n <> g AND previous > 0; -- rows: 0
+SELECT ARRAY(SELECT g + count(*) OVER () FROM generate_series(1, 400000) g) = ARRAY(SELECT generate_series(400001::bigint, 800000)); -- rows: t

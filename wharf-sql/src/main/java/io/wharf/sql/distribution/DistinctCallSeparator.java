@@ -49,6 +49,7 @@ final class DistinctCallSeparator {
       OptimizerContext context,
       DynamicFilterPlanner dynamicFilters) {
     if (aggregate.calls().stream().noneMatch(call -> needsGrouping(call) || call.isDistinctCount())
+        || readsInputInOrder(aggregate)
         || !FastPath.SEPARATE_DISTINCT_CALLS.admits(
             context.getEstimator().estimateRowCount(aggregate.input()))) {
       return null;
@@ -107,6 +108,20 @@ final class DistinctCallSeparator {
     }
     return new Aggregate(
         new PlanNode.UnionAll(branches, columns), aggregate.keys(), results, Step.SINGLE);
+  }
+
+  /**
+   * Returns whether a call may rely on the order in which rows arrive, which sharing would lose.
+   */
+  private static boolean readsInputInOrder(Aggregate aggregate) {
+    return aggregate.calls().stream()
+            .anyMatch(call -> call.function().isOrderSensitive() && call.ordering().isEmpty())
+        && PlanNodes.containsMatch(
+            aggregate.input(),
+            node ->
+                node instanceof PlanNode.Sort
+                    || node instanceof PlanNode.Series
+                    || node instanceof PlanNode.Values);
   }
 
   /** Computes the other calls for each value of the only DISTINCT argument, and combines those. */

@@ -73,10 +73,14 @@ final class LimitPushdown {
     };
   }
 
-  /** A window without an ordering, as for DISTINCT ON, sees each partition in the input's order. */
+  /**
+   * A window without an ordering, as for DISTINCT ON, sees each partition in the input's order.
+   * Only a plain numbering streams its rows. Any other window buffers them, and so needs the keys.
+   */
   private static PlanNode rewriteWindow(Window window) {
     OrderedPlan input = OrderedPlan.exposeKeys(window.input());
-    if (window.partitionKeys().isEmpty()
+    if (window.isPlainNumbering()
+        || (window.partitionKeys().isEmpty() && !OrderEnforcer.observesOrder(window))
         || !window.ordering().isEmpty()
         || input.keys().isEmpty()) {
       return PlanNodes.mapChildren(

@@ -57,8 +57,7 @@ final class OrderEnforcer {
       case Window window
           when observesOrder(window)
               && !arrivesInOrder(
-                  window.input(),
-                  window.partitionKeys().isEmpty() && window.tieBreakers().isEmpty()) -> {
+                  window.input(), window.isPlainNumbering() && window.tieBreakers().isEmpty()) -> {
         OrderedPlan input = OrderKeys.derive(window.input(), true, context);
         yield Plans.selectColumns(
             new Window(
@@ -135,6 +134,7 @@ final class OrderEnforcer {
     return !OrderedPlan.exposeKeys(node).keys().isEmpty();
   }
 
+  /** A window with another call than {@code row_number} emits many rows from several threads. */
   private static boolean isStreamedInOrder(PlanNode node) {
     if (node instanceof PlanNode.Series series) {
       return DependentJoin.hasExactlyOneRow(series.input());
@@ -145,7 +145,7 @@ final class OrderEnforcer {
             || node instanceof PlanNode.Barrier
             || node instanceof Limit
             || (node instanceof Window window
-                && window.partitionKeys().isEmpty()
+                && window.isPlainNumbering()
                 && window.getRowOrder().isEmpty());
     if (keepsOrder) {
       return !Plans.hasExpression(node, ExpressionAnalysis::containsSubquery)

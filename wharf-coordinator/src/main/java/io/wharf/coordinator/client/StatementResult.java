@@ -38,6 +38,9 @@ public interface StatementResult extends AutoCloseable {
   /** Tells that the client has the rows that it asked for, and may ask for more later. */
   default void suspend() {}
 
+  /** Tells that an error may have kept rows of {@link #nextBatch} from the client. */
+  default void reportLostRows() {}
+
   /** Returns PostgreSQL's command tag. Called after {@link #nextBatch} has returned null. */
   String getCommandTag();
 

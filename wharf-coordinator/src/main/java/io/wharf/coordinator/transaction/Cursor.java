@@ -201,6 +201,12 @@ public final class Cursor {
       }
     }
 
+    /** The cursor has moved past those rows, so a later fetch would omit them. */
+    @Override
+    public void reportLostRows() {
+      Cursor.this.close();
+    }
+
     @Override
     public String getCommandTag() {
       return (returnsRows ? "FETCH " : "MOVE ") + rowCount;

@@ -1,6 +1,8 @@
 package io.wharf.server.protocol;
 
 import io.wharf.coordinator.client.StatementResult;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
 import io.wharf.sql.binder.ResultColumn;
 import io.wharf.text.TextBuffer;
 import io.wharf.vector.Batch;
@@ -17,6 +19,7 @@ final class PortalCursor implements AutoCloseable {
   private final Formats formats;
   private Batch batch = NO_ROWS;
   private int nextRow;
+  private boolean hasFailed;
 
   PortalCursor(StatementResult result, Formats formats) {
     this.result = result;
@@ -25,8 +28,23 @@ final class PortalCursor implements AutoCloseable {
 
   /**
    * Sends up to {@code rowLimit} rows. Returns the command tag, or null if the limit was reached.
+   * After a failure, later calls throw 55000, because they would omit the rows that were lost.
    */
   @Nullable String sendRows(long rowLimit, RowCodec codec, MessageWriter writer) {
+    if (hasFailed) {
+      throw new WharfException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "portal cannot be run again after an error");
+    }
+    try {
+      return writeRows(rowLimit, codec, writer);
+    } catch (RuntimeException | Error e) {
+      hasFailed = true;
+      result.reportLostRows();
+      throw e;
+    }
+  }
+
+  private @Nullable String writeRows(long rowLimit, RowCodec codec, MessageWriter writer) {
     List<ResultColumn> columns = Objects.requireNonNullElse(result.getColumns(), List.of());
     Consumer<TextBuffer> rowWriter =
         body -> codec.encodeRow(columns, formats, batch, nextRow++, body);

@@ -204,6 +204,20 @@ class SessionTest extends InProcessClusterTest {
     }
   }
 
+  /** The second OID is out of range, which only its binary encoding notices. */
+  @Test
+  void cursorFailsAfterFetchThatCouldNotSendItsRows() throws SQLException {
+    Connection connection = cluster.connect(0, "user=wharf&prepareThreshold=-1").getConnection();
+    try (Statement statement = connection.createStatement()) {
+      statement.execute(
+          "DECLARE held CURSOR WITH HOLD FOR SELECT ('{' || n || '}')::oid[] FROM unnest('{1, -2, 3, 4}'::bigint[]) n");
+    }
+    try (PreparedStatement fetch = connection.prepareStatement("FETCH 3 held")) {
+      assertThatThrownBy(fetch::executeQuery).hasFieldOrPropertyWithValue("SQLState", "22003");
+      assertThatThrownBy(fetch::executeQuery).hasFieldOrPropertyWithValue("SQLState", "55000");
+    }
+  }
+
   @Test
   void heldCursorOnTableIsUnaffectedByLaterChanges() {
     first.execute(

@@ -105,7 +105,7 @@ final class RecordConverter {
           // A wrong encoding is a fault of the whole input, so it is never ignored.
           throw row.toError("; set ENCODING if the input is not UTF-8");
         }
-        if (options.rejectLimit() == 0) {
+        if (options.rejectLimit() == 0 || !isCausedByRecord(e.getSqlState())) {
           throw row.toError(
               isInferred && row.columnName() != null ? InferredTypes.formatHint(e) : "");
         }
@@ -114,6 +114,11 @@ final class RecordConverter {
       }
     }
     return builder.getView();
+  }
+
+  /** Other errors, such as a lack of memory, can hit a valid record, which must not be skipped. */
+  private static boolean isCausedByRecord(SqlState state) {
+    return state.isExpressionFailure() || state == SqlState.NOT_NULL_VIOLATION;
   }
 
   private void reportSkip(String inputName, RecordChunk chunk, int record, String message) {

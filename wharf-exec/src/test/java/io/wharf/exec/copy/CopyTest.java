@@ -28,6 +28,7 @@ import java.io.SequenceInputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.ZoneOffset;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -113,6 +114,33 @@ class CopyTest {
         .isInstanceOfSatisfying(
             WharfException.class,
             error -> assertThat(error.getSqlState()).isEqualTo(SqlState.BAD_COPY_FILE_FORMAT));
+  }
+
+  /** The conversion of a value looks up its field, which here fails like a buffer's growth. */
+  @Test
+  void ignoresNoValidRowThatLacksMemory() {
+    List<Field> failingFields =
+        new AbstractList<>() {
+          @Override
+          public Field get(int index) {
+            if (StackWalker.getInstance()
+                .walk(
+                    frames ->
+                        frames.anyMatch(frame -> frame.getMethodName().equals("convertField")))) {
+              throw new WharfException(SqlState.OUT_OF_MEMORY, "the heap is full");
+            }
+            return FIELDS.get(index);
+          }
+
+          @Override
+          public int size() {
+            return FIELDS.size();
+          }
+        };
+
+    assertThatThrownBy(
+            () -> read("1,a\n".getBytes(UTF_8), failingFields, "format=csv on_error=ignore"))
+        .hasFieldOrPropertyWithValue("sqlState", SqlState.OUT_OF_MEMORY);
   }
 
   @Test

@@ -171,6 +171,15 @@ public final class RestCatalog {
     }
     Publisher.Publication publication =
         table == null ? null : publications.publishTable(table.getDefinition().id());
+    if (table != null && publication == null) {
+      // The table was dropped after its name was resolved, and a successor may have that name.
+      return loadTable(
+          Authorizer.of(user.role().name(), commits.getFreshSnapshot()),
+          schemaName,
+          name,
+          false,
+          client);
+    }
     String refusal = publication == null ? null : client.findRefusal(publication);
     if (refusal != null) {
       throw new WharfException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, refusal);

@@ -3,9 +3,14 @@ package io.wharf.tests.guarantees;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.iceberg.RestCatalog;
+import io.wharf.storage.ObjectStore;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
@@ -39,6 +44,48 @@ class RevokedPublicationTest {
       assertThat(cluster.store.get(revokedName)).isNull();
 
       assertThat(cluster.store.get(loadMetadataName(catalog))).isNotNull();
+    }
+  }
+
+  /** The second load has resolved the name, and waits for the first one during the swap. */
+  @Test
+  void loadFindsSuccessorOfTableThatIsDroppedWhileItWaits(@TempDir Path directory)
+      throws Exception {
+    try (InProcessCluster cluster = new InProcessCluster(directory)) {
+      SqlClient client = cluster.connect(0);
+      client.execute("CREATE TABLE t AS SELECT 1 AS id");
+      CompletableFuture<Void> reached = new CompletableFuture<>();
+      CompletableFuture<Void> resumed = new CompletableFuture<>();
+      ObjectStore pausedStore =
+          (ObjectStore)
+              Proxy.newProxyInstance(
+                  ObjectStore.class.getClassLoader(),
+                  new Class<?>[] {ObjectStore.class},
+                  (_, method, arguments) -> {
+                    if (method.getName().startsWith("put")) {
+                      reached.complete(null);
+                      resumed.join();
+                    }
+                    return method.invoke(cluster.store, arguments);
+                  });
+      RestCatalog catalog = new RestCatalog(cluster.getCommits(), pausedStore, "/store/");
+      FutureTask<String> firstLoad = new FutureTask<>(() -> loadMetadataName(catalog));
+      FutureTask<String> secondLoad = new FutureTask<>(() -> loadMetadataName(catalog));
+      try {
+        Thread.ofPlatform().start(firstLoad);
+        Concurrency.waitUntil("the first load writes", reached::isDone);
+        Thread waiter = Thread.ofPlatform().start(secondLoad);
+        Concurrency.waitUntil(
+            "the second load waits",
+            () ->
+                Arrays.stream(waiter.getStackTrace())
+                    .anyMatch(frame -> frame.getMethodName().equals("publishTable")));
+        client.execute("CREATE TABLE next AS TABLE t; DROP TABLE t; ALTER TABLE next RENAME TO t");
+      } finally {
+        resumed.complete(null);
+      }
+
+      assertThat(secondLoad.get()).isNotEqualTo(firstLoad.get());
     }
   }
 

@@ -7,11 +7,12 @@ a client moved the rows before a rebuild, a join found the key by another column
 
 A later test found two more. One column that was only compared with the key turned off the test of the column with the key's name, which was a regression.
 And a dropped table's row returned under its former key if an UPDATE or a join had changed that before it reached an erase key.
+That test also revived a customer in `orders_old`, from a backup between a swap and the DROP, because no rename before the backup was followed.
 
 **Cause.** The restore accepted a table if it found no erased key in the columns that it could connect with `sales`. It tested no table that had kept its id.
 
 **Fix.** It [refuses the values that the source has lost](../restore-lost-rows.md), whatever the key, and tests the copied columns of tables that kept their ids.
-In a model, only a column that has filled the key now turns off the test of the namesake.
+The search for erased tables follows renames of any age, and a copy without recorded columns counts as untraced. In a model, only a column that has filled the key now turns off the test of the namesake.
 
 **Failed attempts.** See [the earlier ones](restore-misses-renamed-key.md).
 

@@ -71,7 +71,8 @@ final class KeyColumns {
 
   /**
    * Returns whether all recorded values of {@code column} lead back to {@code table}. A column that
-   * was only compared with it, or with a literal, shows that they may not.
+   * was only compared with it, or with a literal, shows that they may not. So does a copy without
+   * recorded columns.
    */
   boolean isFilledOnlyFrom(TableDefinition table, Name target, String column) {
     Set<Source> directSources = findDirectSources(target, column);
@@ -81,8 +82,10 @@ final class KeyColumns {
         && findSources(target, column).stream()
             .allMatch(
                 source ->
-                    directSources.contains(
-                        new Source(source.table(), source.column(), source.isComputed(), true)));
+                    !source.column().equals(ColumnSources.ANY_COLUMN)
+                        && directSources.contains(
+                            new Source(
+                                source.table(), source.column(), source.isComputed(), true)));
   }
 
   /** Returns whether {@code column} of {@code target} is recorded to continue {@code field}. */

@@ -33,6 +33,9 @@ final class LineageGraph {
   /** By target, the last sequence at which each name was renamed to it, also before the backup. */
   private final Map<Name, Map<Name, Long>> renamesByTarget = new HashMap<>();
 
+  /** By source, the targets of those renames. */
+  private final Map<Name, List<Name>> renamesBySource = new HashMap<>();
+
   private final boolean isComplete;
   private final Set<Name> liveNames;
 
@@ -57,6 +60,9 @@ final class LineageGraph {
                 renamesByTarget
                     .computeIfAbsent(event.target(), _ -> new HashMap<>())
                     .put(event.name(), sequence);
+                renamesBySource
+                    .computeIfAbsent(event.name(), _ -> new ArrayList<>())
+                    .add(event.target());
               }
               if (event.kind() == Kind.COPY || sequence > saved.getSequence()) {
                 eventsByName.computeIfAbsent(event.name(), _ -> new ArrayList<>()).add(event);
@@ -167,6 +173,19 @@ final class LineageGraph {
   /** Returns {@code start}, and the names to which any renames and copies lead from it. */
   Set<Name> findDerivedNames(Name start) {
     return findReachableNames(List.of(start), this::streamAllTargets);
+  }
+
+  /**
+   * Returns {@link #findDerivedNames}, and those that renames before the backup lead to. A copy is
+   * recorded under the names that both tables had at its time.
+   */
+  Set<Name> findRelatedNames(Name start) {
+    return findReachableNames(
+        findReachableNames(List.of(start), name -> listRenamedNames(name, 0).stream()),
+        name ->
+            Stream.concat(
+                renamesBySource.getOrDefault(name, List.of()).stream(),
+                streamTargets(name, Kind.COPY)));
   }
 
   /** Returns the names outside the backup that may have got rows of {@code start}. */

@@ -222,7 +222,7 @@ final class TableSuccessors {
    * @param isRepeated accepts the tables whose erasures the restore repeats on {@code table}
    */
   @Nullable Name findUntracedTarget(Predicate<ErasedTarget> isRepeated) {
-    Set<Name> targetNames = graph.findDerivedNames(Name.of(table));
+    Set<Name> targetNames = graph.findRelatedNames(Name.of(table));
     targetNames.addAll(graph.getLoadTargetNames());
     return Stream.concat(
             listErasedTargets(targetNames).stream()
@@ -239,7 +239,8 @@ final class TableSuccessors {
 
   /**
    * Returns whether {@code table}, which the source no longer has, is a version of a model: a table
-   * that is recomputed from other tables. A backup may have the version that a run has set aside.
+   * that is recomputed from other tables. A backup may have the version that a run has set aside,
+   * which lacks the erasures of the model itself.
    */
   boolean isModel() {
     Name name = Name.of(table);
@@ -248,7 +249,9 @@ final class TableSuccessors {
           .anyMatch(
               former ->
                   saved.findTable(former.schemaName(), former.name()) != null
-                      && graph.isRecomputed(former, 0));
+                      && graph.isRecomputed(former, 0)
+                      && (EraseDomains.isMember(table)
+                          || listErasedTargets(Set.of(former)).isEmpty()));
     }
     // A table that a client had filled is the only record of its rows, whatever has replaced it.
     return graph.isRecomputed(name, saved.getSequence())

@@ -560,9 +560,10 @@ class BackupTest {
             () ->
                 rerunFailure.set(catchThrowable(() -> Restore.run(backup, restored, null, true))));
 
-    catchThrowable(() -> Restore.run(backup, stallingTarget, source, true));
+    Throwable failure = catchThrowable(() -> Restore.run(backup, stallingTarget, source, true));
 
     assertThat(Verifier.verify(restored, true).corruptions()).isEmpty();
+    assertThat(failure).isNull();
     assertThat(rerunFailure.get()).hasMessageContaining("an interrupted restore reached version");
   }
 

@@ -270,13 +270,16 @@ class RestoreColumnLineageTest {
     assertAcceptance();
   }
 
-  @Test
-  void copyWithoutRecordedColumnsMayHaveFilledAnyColumn() throws IOException {
+  /** Only the first key is a value of {@code orders}. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 1042})
+  void copyWithoutRecordedColumnsMayHaveFilledAnyColumn(int key) throws IOException {
     runAroundBackup(
         "|"
             + COPY
             + formatRebuild("SELECT * FROM orders WHERE id = 2")
-            + "ERASE FROM sales WHERE id = 1");
+            + "ERASE FROM sales WHERE id = "
+            + key);
     String name = writeCheckpoint();
     Stored.Checkpoint.Builder checkpoint =
         Envelope.CHECKPOINT

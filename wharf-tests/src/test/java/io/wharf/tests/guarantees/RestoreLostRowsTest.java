@@ -28,6 +28,9 @@ class RestoreLostRowsTest {
       "WITH moved AS (DELETE FROM orders WHERE id = 1 RETURNING customer) INSERT INTO sales TABLE moved;";
   private static final String COPY_AND_DROP =
       "INSERT INTO sales SELECT customer FROM orders; DROP TABLE orders;";
+  private static final String ERASE_AFTER_SWAP =
+      "BEGIN; ALTER TABLE live RENAME TO orders; ALTER TABLE staged RENAME TO live; COMMIT; ALTER TABLE live SET (erase_key = 'customer')|"
+          + "DROP TABLE orders; ERASE FROM live WHERE customer = 42";
   private static final String SWAP =
       "DROP TABLE orders; ALTER TABLE staged RENAME TO orders; COMMIT;";
   private static final String REBUILD =
@@ -89,6 +92,10 @@ class RestoreLostRowsTest {
             + "BEGIN; CREATE TABLE staged AS SELECT id, customer + 1000 AS buyer FROM landing WHERE id = 2;"
             + SWAP
             + ERASE,
+        "INSERT INTO sales SELECT customer FROM orders; ALTER TABLE sales RENAME TO archive|DROP TABLE orders; ERASE FROM archive WHERE buyer = 42",
+        "ALTER TABLE orders RENAME TO live; CREATE TABLE staged AS TABLE live;" + ERASE_AFTER_SWAP,
+        "ALTER TABLE orders RENAME TO landing; CREATE TABLE staged AS TABLE landing; ALTER TABLE staged RENAME TO live; CREATE TABLE staged AS TABLE landing;"
+            + ERASE_AFTER_SWAP,
         "|" + MOVE + "ERASE FROM sales WHERE buyer = 42",
         "ALTER TABLE orders SET (erase_key = 'customer')|"
             + MOVE

@@ -8,13 +8,14 @@ import io.wharf.storage.ObjectNames;
 import io.wharf.storage.ObjectStore;
 import io.wharf.table.Environment;
 import io.wharf.table.Snapshot;
+import io.wharf.table.gc.PrefixLister;
 import io.wharf.table.gc.PublicationLease;
 import io.wharf.table.log.CheckpointParts;
 import io.wharf.table.log.LogStore;
 import io.wharf.table.log.SlotNames;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -24,6 +25,10 @@ import java.util.stream.Stream;
  * Deletes the copies of a table's rows that no log entry names, which garbage collection leaves.
  */
 final class UntrackedCopies {
+  /** Each has a directory for each table, which is named by the table's id. */
+  private static final List<String> TABLE_PARENTS =
+      List.of(ObjectNames.DATA_PREFIX, PublicationLease.TABLE_PREFIX, PublicationLease.LOCATION_PREFIX);
+
   private UntrackedCopies() {}
 
   /**
@@ -31,29 +36,22 @@ final class UntrackedCopies {
    * that a versioned bucket keeps of their objects and of those of {@link #deleteExpiredVersions}.
    */
   static void deleteAll(ObjectStore store, Snapshot snapshot, Set<Long> tableIds) {
-    List<String> prefixes = new ArrayList<>();
-    List<String> purgedPrefixes = new ArrayList<>();
     Environment environment = Environment.createSystem(store, Thread::startVirtualThread);
+    PrefixLister lister = new PrefixLister(environment, snapshot);
+    // A live table without an ERASE is here only because it listed a deleted original.
+    List<Long> purgedIds =
+        tableIds.stream()
+            .filter(id -> snapshot.findTable(id) == null || !snapshot.getErasures(id).isEmpty())
+            .toList();
     DeferredFailure refusal = new DeferredFailure();
     try {
-      for (long tableId : tableIds) {
-        // A live table without an ERASE is here only because it listed a deleted original.
-        boolean isPurged =
-            snapshot.findTable(tableId) == null || !snapshot.getErasures(tableId).isEmpty();
-        for (String prefix :
-            List.of(
-                ObjectNames.getTablePrefix(tableId), PublicationLease.getLocation(tableId) + "/")) {
-          if (isPurged) {
-            purgedPrefixes.add(prefix);
-          }
-          prefixes.add(prefix);
-        }
-        prefixes.add(PublicationLease.getTablePrefix(tableId));
-      }
       environment.runAllInParallel(
-          purgedPrefixes, prefix -> deleteForeignObjects(store, prefix, refusal));
+          List.of(ObjectNames.DATA_PREFIX, PublicationLease.LOCATION_PREFIX),
+          parent -> deleteForeignObjects(store, lister.listObjects(parent, formatPrefixes(parent, purgedIds)), refusal));
       store.removeAbandonedWrites(Duration.ZERO);
-      environment.runAllInParallel(prefixes, store::deleteNoncurrentVersions);
+      environment.runAllInParallel(
+          TABLE_PARENTS,
+          parent -> lister.deleteNoncurrentVersions(parent, formatPrefixes(parent, tableIds)));
       deleteExpiredVersions(store, snapshot);
     } catch (IOException e) {
       throw createError(e);
@@ -75,11 +73,7 @@ final class UntrackedCopies {
             .map(String::valueOf)
             .collect(Collectors.toSet());
     try {
-      for (String prefix :
-          List.of(
-              ObjectNames.DATA_PREFIX,
-              PublicationLease.TABLE_PREFIX,
-              PublicationLease.LOCATION_PREFIX)) {
+      for (String prefix : TABLE_PARENTS) {
         store.deleteNoncurrentVersions(
             prefix,
             name ->
@@ -93,6 +87,10 @@ final class UntrackedCopies {
     } catch (IOException e) {
       throw createError(e);
     }
+  }
+
+  private static List<String> formatPrefixes(String parent, Collection<Long> tableIds) {
+    return tableIds.stream().map(tableId -> parent + tableId + "/").toList();
   }
 
   private static boolean isKeySet(String objectName) {
@@ -109,8 +107,8 @@ final class UntrackedCopies {
   }
 
   private static void deleteForeignObjects(
-      ObjectStore store, String prefix, DeferredFailure refusal) throws IOException {
-    for (ObjectStore.ObjectInfo object : store.list(prefix)) {
+      ObjectStore store, List<ObjectStore.ObjectInfo> objects, DeferredFailure refusal) {
+    for (ObjectStore.ObjectInfo object : objects) {
       if (ObjectNames.parse(object.name()) == null) {
         try {
           store.delete(object.name());

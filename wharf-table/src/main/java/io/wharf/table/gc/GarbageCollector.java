@@ -136,17 +136,9 @@ public final class GarbageCollector {
       Snapshot watermarked, List<OptionalLong> scopes, long tailSequence, boolean dryRun)
       throws IOException {
     Candidates candidates = new Candidates(watermarked);
-    environment
-        .mapInParallel(
-            scopes,
-            scope ->
-                environment
-                    .store()
-                    .list(
-                        scope.isPresent()
-                            ? ObjectNames.getTablePrefix(scope.getAsLong())
-                            : ObjectNames.DATA_PREFIX))
-        .forEach(objects -> objects.forEach(candidates::add));
+    new PrefixLister(environment, watermarked)
+        .listObjects(ObjectNames.DATA_PREFIX, PrefixLister.formatPrefixes(ObjectNames.DATA_PREFIX, scopes, "/"))
+        .forEach(candidates::add);
     List<ObjectStore.ObjectInfo> garbage =
         new ArrayList<>(
             candidates.listUnreachable(summaries, log::loadSnapshot, tailSequence, dryRun));
@@ -215,7 +207,7 @@ public final class GarbageCollector {
           SqlState.INVALID_PARAMETER_VALUE, "retention %s is negative", retention);
     }
     GcWatermark target =
-        Publications.list(log, tableId, before)
+        Publications.list(log, List.of(tableId), before)
             .limitWatermark(
                 chooseWatermark(before, retention, log.getClock().readTime().runningMillis()));
     GcWatermark current = getWatermark(before, tableId);

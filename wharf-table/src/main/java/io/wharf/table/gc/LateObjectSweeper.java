@@ -64,12 +64,10 @@ public final class LateObjectSweeper {
           .forEach(object -> redactedNames.add(object.name()));
     }
     List<ObjectInfo> candidates = new ArrayList<>();
-    List<Long> orderedIds = List.copyOf(tableIds);
-    List<Set<ObjectInfo>> tableListings =
-        log.getEnvironment().mapInParallel(orderedIds, id -> listOldObjects(snapshot, id));
-    for (int index = 0; index < orderedIds.size(); index++) {
-      String prefix = ObjectNames.getTablePrefix(orderedIds.get(index));
-      Set<ObjectInfo> objects = tableListings.get(index);
+    Map<Long, Set<ObjectInfo>> objectsByTable = listOldObjects(snapshot, tableIds);
+    for (long tableId : tableIds) {
+      String prefix = ObjectNames.getTablePrefix(tableId);
+      Set<ObjectInfo> objects = objectsByTable.getOrDefault(tableId, Set.of());
       List<ObjectInfo> unchecked = selectUnchecked(prefix, objects, skipsChecked);
       candidates.addAll(unchecked);
       unchecked.stream()
@@ -89,12 +87,13 @@ public final class LateObjectSweeper {
     return !deleted.isEmpty() || hasRedacted;
   }
 
-  /** Returns the table's objects that no future commit can introduce. */
-  private Set<ObjectInfo> listOldObjects(Snapshot snapshot, long tableId) throws IOException {
-    long sequence = snapshot.getWatermark(tableId).statementSequence();
-    return store.list(ObjectNames.getTablePrefix(tableId)).stream()
-        .filter(object -> startedBefore(object, sequence))
-        .collect(Collectors.toSet());
+  /** Returns by table id the tables' objects that no future commit can introduce. */
+  private Map<Long, Set<ObjectInfo>> listOldObjects(Snapshot snapshot, Set<Long> tableIds) throws IOException {
+    return new PrefixLister(log.getEnvironment(), snapshot)
+        .listObjects(ObjectNames.DATA_PREFIX, tableIds.stream().map(ObjectNames::getTablePrefix).toList())
+        .stream()
+        .filter(object -> precedesWatermark(object, snapshot))
+        .collect(Collectors.groupingBy(object -> parseName(object).tableId(), Collectors.toSet()));
   }
 
   /** Returns by name the table objects among {@code objects} that no retained version names yet. */
@@ -189,9 +188,9 @@ public final class LateObjectSweeper {
     return garbage;
   }
 
-  private static boolean startedBefore(ObjectInfo object, long sequence) {
+  private static boolean precedesWatermark(ObjectInfo object, Snapshot snapshot) {
     ObjectNames.ParsedName name = ObjectNames.parse(object.name());
-    return name != null && name.startSequence() < sequence;
+    return name != null && name.startSequence() < snapshot.getWatermark(name.tableId()).statementSequence();
   }
 
   static boolean isManifest(ObjectInfo object) {

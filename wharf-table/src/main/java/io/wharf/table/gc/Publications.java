@@ -3,7 +3,6 @@ package io.wharf.table.gc;
 import io.wharf.schema.TableProperty;
 import io.wharf.storage.ObjectNames;
 import io.wharf.storage.ObjectStore.ObjectInfo;
-import io.wharf.table.Environment;
 import io.wharf.table.Snapshot;
 import io.wharf.table.log.CommitLog;
 import io.wharf.table.model.GcWatermark;
@@ -27,19 +26,16 @@ record Publications(List<PublicationLease> liveLeases, List<ObjectInfo> expiredL
       TimeUnit.SECONDS.toMillis(4L * TableProperty.MAX_PUBLICATION_RETENTION_SECONDS);
 
   /**
-   * Lists the leases of one table, or of all if {@code tableId} is empty. A purge ends the leases
+   * Lists the leases of {@code scopes}: table ids, or one empty element for all tables. A purge ends the leases
    * that its watermark in {@code snapshot} has passed.
    */
-  static Publications list(CommitLog log, OptionalLong tableId, Snapshot snapshot)
+  static Publications list(CommitLog log, List<OptionalLong> scopes, Snapshot snapshot)
       throws IOException {
     Publications publications = new Publications(new ArrayList<>(), new ArrayList<>());
     LeaseTime now = LeaseTime.read(log);
     for (ObjectInfo object :
-        log.getEnvironment()
-            .store()
-            .list(
-                PublicationLease.LEASE_PREFIX
-                    + (tableId.isPresent() ? tableId.getAsLong() + "_" : ""))) {
+        new PrefixLister(log.getEnvironment(), snapshot)
+            .listObjects(PublicationLease.LEASE_PREFIX, PrefixLister.formatPrefixes(PublicationLease.LEASE_PREFIX, scopes, "_"))) {
       PublicationLease lease = PublicationLease.parse(object.name());
       if (lease != null && !hasExpired(lease.expiry(), now) && !isRevoked(lease, snapshot)) {
         publications.liveLeases.add(lease);
@@ -85,23 +81,11 @@ record Publications(List<PublicationLease> liveLeases, List<ObjectInfo> expiredL
   static void adjustGarbage(
       CommitLog log, List<OptionalLong> scopes, Snapshot watermarked, List<ObjectInfo> garbage)
       throws IOException {
-    Environment environment = log.getEnvironment();
-    record Listing(List<ObjectInfo> published, Publications publications) {}
-    List<Listing> listings =
-        environment.mapInParallel(
-            scopes,
-            tableId -> {
-              // A series gets its lease before its first object, so the objects are listed first.
-              List<ObjectInfo> published =
-                  environment
-                      .store()
-                      .list(
-                          PublicationLease.TABLE_PREFIX
-                              + (tableId.isPresent() ? tableId.getAsLong() + "/" : ""));
-              return new Listing(published, list(log, tableId, watermarked));
-            });
-    listings.forEach(
-        listing -> listing.publications().applyLeases(listing.published(), watermarked, garbage));
+    // A series gets its lease before its first object, so the objects are listed first.
+    List<ObjectInfo> published =
+        new PrefixLister(log.getEnvironment(), watermarked)
+            .listObjects(PublicationLease.TABLE_PREFIX, PrefixLister.formatPrefixes(PublicationLease.TABLE_PREFIX, scopes, "/"));
+    list(log, scopes, watermarked).applyLeases(published, watermarked, garbage);
   }
 
   private void applyLeases(

@@ -21,10 +21,9 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The listings that complete the purges of dropped tables grow linearly with their number. */
+/** The listings that complete the purges of dropped tables do not grow with their number. */
 class ManyPendingPurgesTest {
-  private static final int MAX_LISTINGS_PER_TABLE = 12;
-  private static final int MAX_SHARED_LISTINGS = 30;
+  private static final int MAX_LISTING_COUNT = 40;
 
   private final AtomicInteger listingCount = new AtomicInteger();
   private InProcessCluster cluster;
@@ -59,8 +58,7 @@ class ManyPendingPurgesTest {
     purgeUntilCompleted(tableCount);
 
     assertThat(client.query("SELECT DISTINCT state FROM system.erasures")).isEqualTo("purged");
-    assertThat(listingCount)
-        .hasValueBetween(tableCount, MAX_LISTINGS_PER_TABLE * tableCount + MAX_SHARED_LISTINGS);
+    assertThat(listingCount).hasValueBetween(1, MAX_LISTING_COUNT);
   }
 
   /** A later purge awaits the obstructed table, which may have copied its rows. */

@@ -82,7 +82,8 @@ public final class BenchCommand implements Callable<Integer> {
       return 0;
     }
     try (Session adminSession = new Session(options.getEndpoints(), 0)) {
-      if (scenario != Scenario.CHECK) {
+      // The close of an idle connection fails after its machine has lost power.
+      if (scenario != Scenario.CHECK && scenario != Scenario.HISTORY) {
         adminSession.getConnection();
       }
       Scenarios scenarios = new Scenarios(options, adminSession);

@@ -27,7 +27,8 @@ import java.util.stream.Stream;
 final class UntrackedCopies {
   /** Each has a directory for each table, which is named by the table's id. */
   private static final List<String> TABLE_PARENTS =
-      List.of(ObjectNames.DATA_PREFIX, PublicationLease.TABLE_PREFIX, PublicationLease.LOCATION_PREFIX);
+      List.of(
+          ObjectNames.DATA_PREFIX, PublicationLease.TABLE_PREFIX, PublicationLease.LOCATION_PREFIX);
 
   private UntrackedCopies() {}
 
@@ -47,7 +48,9 @@ final class UntrackedCopies {
     try {
       environment.runAllInParallel(
           List.of(ObjectNames.DATA_PREFIX, PublicationLease.LOCATION_PREFIX),
-          parent -> deleteForeignObjects(store, lister.listObjects(parent, formatPrefixes(parent, purgedIds)), refusal));
+          parent ->
+              deleteForeignObjects(
+                  store, lister.listObjects(parent, formatPrefixes(parent, purgedIds)), refusal));
       store.removeAbandonedWrites(Duration.ZERO);
       environment.runAllInParallel(
           TABLE_PARENTS,

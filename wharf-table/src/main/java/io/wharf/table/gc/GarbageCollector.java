@@ -137,7 +137,9 @@ public final class GarbageCollector {
       throws IOException {
     Candidates candidates = new Candidates(watermarked);
     new PrefixLister(environment, watermarked)
-        .listObjects(ObjectNames.DATA_PREFIX, PrefixLister.formatPrefixes(ObjectNames.DATA_PREFIX, scopes, "/"))
+        .listObjects(
+            ObjectNames.DATA_PREFIX,
+            PrefixLister.formatPrefixes(ObjectNames.DATA_PREFIX, scopes, "/"))
         .forEach(candidates::add);
     List<ObjectStore.ObjectInfo> garbage =
         new ArrayList<>(

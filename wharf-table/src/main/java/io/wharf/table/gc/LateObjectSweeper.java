@@ -88,12 +88,16 @@ public final class LateObjectSweeper {
   }
 
   /** Returns by table id the tables' objects that no future commit can introduce. */
-  private Map<Long, Set<ObjectInfo>> listOldObjects(Snapshot snapshot, Set<Long> tableIds) throws IOException {
+  private Map<Long, Set<ObjectInfo>> listOldObjects(Snapshot snapshot, Set<Long> tableIds)
+      throws IOException {
     return new PrefixLister(log.getEnvironment(), snapshot)
-        .listObjects(ObjectNames.DATA_PREFIX, tableIds.stream().map(ObjectNames::getTablePrefix).toList())
-        .stream()
-        .filter(object -> precedesWatermark(object, snapshot))
-        .collect(Collectors.groupingBy(object -> parseName(object).tableId(), Collectors.toSet()));
+            .listObjects(
+                ObjectNames.DATA_PREFIX,
+                tableIds.stream().map(ObjectNames::getTablePrefix).toList())
+            .stream()
+            .filter(object -> precedesWatermark(object, snapshot))
+            .collect(
+                Collectors.groupingBy(object -> parseName(object).tableId(), Collectors.toSet()));
   }
 
   /** Returns by name the table objects among {@code objects} that no retained version names yet. */
@@ -190,7 +194,8 @@ public final class LateObjectSweeper {
 
   private static boolean precedesWatermark(ObjectInfo object, Snapshot snapshot) {
     ObjectNames.ParsedName name = ObjectNames.parse(object.name());
-    return name != null && name.startSequence() < snapshot.getWatermark(name.tableId()).statementSequence();
+    return name != null
+        && name.startSequence() < snapshot.getWatermark(name.tableId()).statementSequence();
   }
 
   static boolean isManifest(ObjectInfo object) {

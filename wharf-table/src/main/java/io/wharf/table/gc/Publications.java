@@ -26,8 +26,8 @@ record Publications(List<PublicationLease> liveLeases, List<ObjectInfo> expiredL
       TimeUnit.SECONDS.toMillis(4L * TableProperty.MAX_PUBLICATION_RETENTION_SECONDS);
 
   /**
-   * Lists the leases of {@code scopes}: table ids, or one empty element for all tables. A purge ends the leases
-   * that its watermark in {@code snapshot} has passed.
+   * Lists the leases of {@code scopes}: table ids, or one empty element for all tables. A purge
+   * ends the leases that its watermark in {@code snapshot} has passed.
    */
   static Publications list(CommitLog log, List<OptionalLong> scopes, Snapshot snapshot)
       throws IOException {
@@ -35,7 +35,9 @@ record Publications(List<PublicationLease> liveLeases, List<ObjectInfo> expiredL
     LeaseTime now = LeaseTime.read(log);
     for (ObjectInfo object :
         new PrefixLister(log.getEnvironment(), snapshot)
-            .listObjects(PublicationLease.LEASE_PREFIX, PrefixLister.formatPrefixes(PublicationLease.LEASE_PREFIX, scopes, "_"))) {
+            .listObjects(
+                PublicationLease.LEASE_PREFIX,
+                PrefixLister.formatPrefixes(PublicationLease.LEASE_PREFIX, scopes, "_"))) {
       PublicationLease lease = PublicationLease.parse(object.name());
       if (lease != null && !hasExpired(lease.expiry(), now) && !isRevoked(lease, snapshot)) {
         publications.liveLeases.add(lease);
@@ -84,7 +86,9 @@ record Publications(List<PublicationLease> liveLeases, List<ObjectInfo> expiredL
     // A series gets its lease before its first object, so the objects are listed first.
     List<ObjectInfo> published =
         new PrefixLister(log.getEnvironment(), watermarked)
-            .listObjects(PublicationLease.TABLE_PREFIX, PrefixLister.formatPrefixes(PublicationLease.TABLE_PREFIX, scopes, "/"));
+            .listObjects(
+                PublicationLease.TABLE_PREFIX,
+                PrefixLister.formatPrefixes(PublicationLease.TABLE_PREFIX, scopes, "/"));
     list(log, scopes, watermarked).applyLeases(published, watermarked, garbage);
   }
 

@@ -2,6 +2,7 @@ package io.wharf.table;
 
 import io.wharf.schema.Field;
 import io.wharf.schema.TableDefinition;
+import io.wharf.schema.TableProperty;
 import io.wharf.storage.file.FileVersion;
 import io.wharf.table.TableLineage.Event;
 import io.wharf.table.TableLineage.Kind;
@@ -61,12 +62,17 @@ public final class MovedNames {
   }
 
   /**
-   * Returns, by the name of a column of {@code table}, another one that has had that name.
+   * Returns, by the name of a column of {@code table}, another one that has had that name. It is
+   * empty if {@code unknown_former_names} is set to false, which declares all names recorded.
    *
    * @param changes those of the open transaction, which {@code base} lacks
    */
   public static Map<String, Field> findMovedNames(
       Snapshot base, List<Change> changes, TableDefinition table) {
+    if (table.properties().containsKey(TableProperty.UNKNOWN_FORMER_NAMES.name())
+        && !table.getProperty(TableProperty.UNKNOWN_FORMER_NAMES)) {
+      return Map.of();
+    }
     return new MovedNames(computeLineage(base, changes), table).searchSources(table);
   }
 
@@ -115,7 +121,7 @@ public final class MovedNames {
         String name = input.source.name;
         if (!name.equals(field.name())
             && table.findField(name) != null
-            && !keepsName(column.table, input)) {
+            && reassignsName(column.table, input)) {
           fieldsByMovedName.putIfAbsent(name, field);
         }
         pending.add(Map.entry(input.source, field));
@@ -130,14 +136,21 @@ public final class MovedNames {
         .allMatch(other -> other.sequence != input.sequence || other.source.equals(input.source));
   }
 
-  /** Returns whether the write of {@code input} also copied such a column under its own name. */
-  private boolean keepsName(Name table, Input input) {
-    return listInputs(table, input.source.name).stream()
-        .anyMatch(
-            other ->
-                other.sequence == input.sequence
-                    && other.source.name.equals(input.source.name)
-                    && (input.isComputed || !other.isComputed));
+  /**
+   * Returns whether the write of {@code input} filled the column that has its source's name with
+   * other values of the same table. The lookup of a foreign key leaves that column alone.
+   */
+  private boolean reassignsName(Name table, Input input) {
+    List<Input> namesakeInputs =
+        listInputs(table, input.source.name).stream()
+            .filter(other -> other.sequence == input.sequence)
+            .toList();
+    return namesakeInputs.stream().anyMatch(other -> other.source.table.equals(input.source.table))
+        && namesakeInputs.stream()
+            .noneMatch(
+                other ->
+                    other.source.name.equals(input.source.name)
+                        && (input.isComputed || !other.isComputed));
   }
 
   private List<Input> listInputs(Name table, String columnName) {

@@ -280,6 +280,8 @@ class AdoptedColumnsTest extends ExternalFileTestBase {
   @ParameterizedTest
   @ValueSource(
       strings = {
+        "INSERT INTO t VALUES (3, 30); UPDATE t SET last_hub = o.hub FROM original o WHERE o.id = t.id",
+        "INSERT INTO t TABLE original; ALTER TABLE t SET (unknown_former_names = false)",
         "INSERT INTO t SELECT id, hub, hub FROM original",
         "INSERT INTO t SELECT id, hub + 1, hub + 2 FROM original",
         "INSERT INTO t SELECT o.id, s.hub, o.hub FROM original o, original s",

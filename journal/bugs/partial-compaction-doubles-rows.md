@@ -15,6 +15,8 @@ among random rows, the share that has an equal one in its own set also estimates
 | Has 5% of its rows in the table | Its own rows, or those of the matched files, repeat at an eighth of that rate |
 | Has the last rows of an earlier file | Always, because batches overlap in that way |
 
+**Failed attempt.** The first version took any run of rows in a file that Wharf had written for the end of a batch. After a rebuild, that exempted the rewrite of a whole adopted file.
+
 **Rejected, not built.**
 
 - Longer chains of markers. They add 17 bytes a row to each ledger set, and miss a part of an input.

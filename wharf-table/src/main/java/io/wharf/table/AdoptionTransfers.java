@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.wharf.schema.TableDefinition;
 import io.wharf.table.model.Change;
+import io.wharf.table.model.LoadedFile;
 import io.wharf.table.model.LocationAliases;
 import io.wharf.table.model.ResidualCopy;
 import java.util.ArrayList;
@@ -56,7 +57,8 @@ public final class AdoptionTransfers {
    * Returns what must follow a transaction's {@code changes} at its commit. A table with written
    * rows that takes the name of the table that it was created LIKE also takes that table's set, so
    * the rows that it lacks count as deleted. It does not take the files that were adopted after its
-   * creation, which the copy may have missed.
+   * creation, which the copy may have missed. Another successor with written rows takes only the
+   * row markers, which make files suspect but skip none.
    *
    * @param history returns a retained version
    */
@@ -87,6 +89,18 @@ public final class AdoptionTransfers {
                 List.of(),
                 null));
         transfers.addAll(planOriginals(last, sourceId, current, targetId));
+      } else if (target.hasWrittenRows()) {
+        transfers.addAll(
+            Change.EditAdoptions.planAddition(
+                targetId,
+                base
+                    .fileLedger
+                    .getLoads(sourceId)
+                    .digests()
+                    .listDifference(target.digests())
+                    .stream()
+                    .filter(LoadedFile::isRowMarker)
+                    .toList()));
       }
     }
     return transfers;

@@ -85,6 +85,11 @@ public final class FileLedger {
     return getLoads(tableId).digests().getSize() > 0;
   }
 
+  /** Unlike {@link #hasAdoptedFiles}, it ignores the row markers that a rebuild has passed on. */
+  public boolean hasAdoptedPaths(long tableId) {
+    return !listDigests(tableId).stream().allMatch(LoadedFile::isRowMarker);
+  }
+
   /** Returns the total size of the tables' sets. An ordinary write keeps the instance. */
   long countTableDigests() {
     long count = tableDigestCount;

@@ -266,8 +266,8 @@ public final class AdoptionService {
         table.getNextRowId() > 0
             || definition.properties().containsKey(FieldNames.CREATED_FROM_QUERY);
     if (mayBeCopy
-        && !ledger.hasAdoptedFiles(definition.id())
-        && !new FieldNames(definition).isOptionSettled()) {
+        && !new FieldNames(definition).isOptionSettled()
+        && !ledger.hasAdoptedPaths(definition.id())) {
       properties.put(TableProperty.UNKNOWN_FORMER_NAMES.name(), "true");
       properties.put(FieldNames.PRESUMED_COPY, "true");
     }

@@ -82,15 +82,10 @@ record OverlapRule(RowMatcher matcher) {
     return computeShare(overlap) >= MIN_CONTAINED_SHARE;
   }
 
-  /**
-   * Returns whether the rows are the last ones of an earlier batch, as after a redelivery. Wharf's
-   * own compaction may have put that batch anywhere in its output.
-   */
+  /** Returns whether the rows are the last ones of an earlier batch, as after a redelivery. */
   private static boolean isBatchOverlap(FileOverlap overlap) {
-    DataFile file = overlap.version().file();
-    long endPosition = file.adoption() == null ? overlap.maxPosition() + 1 : file.rowCount();
-    return !isContained(overlap)
-        && overlap.rowCount() >= MIN_RUN_DENSITY * (endPosition - overlap.minPosition());
+    long runLength = overlap.version().file().rowCount() - overlap.minPosition();
+    return !isContained(overlap) && overlap.rowCount() >= MIN_RUN_DENSITY * runLength;
   }
 
   private double estimateDuplicateShare(AdoptionPlan plan, List<FileOverlap> overlaps) {

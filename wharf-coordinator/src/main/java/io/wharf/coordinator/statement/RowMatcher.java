@@ -41,7 +41,7 @@ record RowMatcher(StatementExecutor executor, StatementScope scope, long tableId
   private static final int MAX_PRUNING_COLUMN_COUNT = 8;
 
   /** The live rows of one file of the table that a new file also has. */
-  record FileOverlap(FileVersion version, long rowCount, long minPosition, long maxPosition) {}
+  record FileOverlap(FileVersion version, long rowCount, long minPosition) {}
 
   /**
    * Returns, by file id, the distinct rows among {@code maxSampleCount} of each new file that the
@@ -99,8 +99,7 @@ record RowMatcher(StatementExecutor executor, StatementScope scope, long tableId
     return runLookup(written, lookup, null, null).stream()
         .map(
             row ->
-                new FileOverlap(
-                    requireNonNull(getTable(scope).findFile(row[0])), row[1], row[2], row[3]))
+                new FileOverlap(requireNonNull(getTable(scope).findFile(row[0])), row[1], row[2]))
         .toList();
   }
 

@@ -4,6 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import io.wharf.error.WharfException;
 import io.wharf.exec.pipeline.TaskContext;
+import io.wharf.schema.DigestIds;
+import io.wharf.schema.Field;
+import io.wharf.schema.FieldNames;
 import io.wharf.schema.NameMapping;
 import io.wharf.schema.TableDefinition;
 import io.wharf.storage.ExternalFiles;
@@ -46,6 +49,7 @@ public final class FileAdopter {
   private final TableDefinition table;
   private final ExternalFiles externalFiles;
   private final ColumnMatcher matcher;
+  private final DigestIds digestIds;
   private final DeleteResolver deleteResolver;
 
   private final ContentVerifier verifier;
@@ -57,6 +61,7 @@ public final class FileAdopter {
     this.table = table;
     this.externalFiles = externalFiles;
     this.matcher = new ColumnMatcher(table);
+    this.digestIds = new DigestIds(table);
     this.deleteResolver = new DeleteResolver(externalFiles, task);
   }
 
@@ -140,13 +145,19 @@ public final class FileAdopter {
         int fieldId = fieldIds.get(footer.getColumns().indexOf(column));
         checks.merge(
             column,
-            digest.createColumnConsumer(fieldId, column.getType()),
+            digest.createColumnConsumer(
+                digestIds.getDigestId(column.getName(), fieldId), column.getType()),
             PartitionCheck::combineChecks);
       }
       DataFile file = checker.createDataFile();
       requireNonNull(file.adoption())
           .constants()
-          .forEach((fieldId, value) -> digest.addConstant(table.getField(fieldId), value));
+          .forEach(
+              (fieldId, value) -> {
+                Field field = table.getField(fieldId);
+                digest.addConstant(
+                    digestIds.getDigestId(field.name(), fieldId), field.type(), value);
+              });
       verifier.verifyColumns(input, footer, columns, checks);
       return Optional.of(
           new AdoptedFile(
@@ -173,10 +184,18 @@ public final class FileAdopter {
     return IntStream.range(0, fieldIds.size())
         .filter(
             index ->
-                fieldIds.get(index) != NameMapping.NO_FIELD && !table.hasField(fieldIds.get(index)))
+                fieldIds.get(index) == NameMapping.NO_FIELD
+                    ? isInheritedDroppedColumn(footer.getColumns().get(index).getName())
+                    : !table.hasField(fieldIds.get(index)))
         .mapToObj(footer.getColumns()::get)
         .filter(ParquetColumn::isSupported)
         .toList();
+  }
+
+  /** A column of the table also has no field in a file if a directory overrides it. */
+  private boolean isInheritedDroppedColumn(String name) {
+    return digestIds.getInheritedNames().contains(name)
+        && new FieldNames(table).findField(name) == null;
   }
 
   private RangeReader openFile(ExternalFiles.ExternalFile file) throws IOException {

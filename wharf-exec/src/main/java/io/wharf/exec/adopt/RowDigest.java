@@ -2,7 +2,6 @@ package io.wharf.exec.adopt;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.wharf.schema.Field;
 import io.wharf.statistics.ColumnStatistics;
 import io.wharf.storage.parquet.ChunkVerifier.BatchCheck;
 import io.wharf.type.Type;
@@ -113,10 +112,10 @@ public final class RowDigest {
   }
 
   /** Adds a column that has {@code value} in every row. It must precede the other columns. */
-  void addConstant(Field field, Value value) {
-    ColumnBuilder column = new ColumnBuilder(field.type());
+  void addConstant(int fieldId, Type type, Value value) {
+    ColumnBuilder column = new ColumnBuilder(type);
     column.appendValue(value);
-    hashValues(field.id(), field.type(), column.getView(), 1);
+    hashValues(fieldId, type, column.getView(), 1);
     constantSum += hashes[0];
   }
 

@@ -17,7 +17,6 @@ import io.wharf.sql.plan.PlanNode.JoinKind;
 import io.wharf.sql.plan.ScanVersion;
 import io.wharf.sql.plan.Variable;
 import io.wharf.type.Type;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 
@@ -73,8 +72,8 @@ public final class RowLookups {
 
   /**
    * Returns the query for the id of each file of the table, the number of its rows that equal rows
-   * of the written files, and the lowest and highest position of those. The parameters are those of
-   * {@link #countRepeatedRows}.
+   * of the written files, and the lowest position of those. The parameters are those of {@link
+   * #countRepeatedRows}.
    */
   public static KeyLookup locateRepeatedRows(
       TableDefinition table,
@@ -86,19 +85,17 @@ public final class RowLookups {
         RelationBinder.createScan(
             table, new ScanVersion.Unvalidated(), List.of(Field.FILE_ID, Field.POSITION), state);
     PlanNode.Scan written = scanWrittenFiles(table, state);
-    List<AggregateCall> calls = new ArrayList<>();
-    calls.add(AggregateCall.countRows(state.allocateVariable("count", Type.BIGINT), null));
-    for (AggregateFunction function : List.of(AggregateFunction.MIN, AggregateFunction.MAX)) {
-      calls.add(
-          new AggregateCall(
-              state.allocateVariable("position", Type.BIGINT),
-              function,
-              List.of(getColumn(present, Field.POSITION)),
-              List.of(Type.BIGINT),
-              /* distinct= */ false,
-              null,
-              List.of()));
-    }
+    List<AggregateCall> calls =
+        List.of(
+            AggregateCall.countRows(state.allocateVariable("count", Type.BIGINT), null),
+            new AggregateCall(
+                state.allocateVariable("position", Type.BIGINT),
+                AggregateFunction.MIN,
+                List.of(getColumn(present, Field.POSITION)),
+                List.of(Type.BIGINT),
+                /* distinct= */ false,
+                null,
+                List.of()));
     PlanNode root =
         new PlanNode.Aggregate(
             filterByMatch(

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.schema.DigestIds;
 import io.wharf.schema.EraseDomains;
 import io.wharf.schema.Field;
 import io.wharf.schema.FieldNames;
@@ -310,6 +311,7 @@ final class TableDefinitionBuilder {
   /** Records that this table has the columns of {@code source}, and copies their former names. */
   void setLikeSource(TableDefinition source) {
     properties.put(TableDefinition.LIKE_SOURCE_ID, String.valueOf(source.id()));
+    properties.putAll(new DigestIds(source).describeCopiedIds());
     FieldNames names = new FieldNames(source);
     names
         .getFieldsByFormerName()

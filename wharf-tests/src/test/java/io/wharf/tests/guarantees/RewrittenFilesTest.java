@@ -65,6 +65,40 @@ class RewrittenFilesTest extends ExternalFileTestBase {
     assertSkippedOrRefused("", "150 150");
   }
 
+  /** No row stays live, so only the ledger can recognize the rewrite. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE t DROP COLUMN name; %1$s",
+        "%1$s; ALTER TABLE t DROP COLUMN name",
+        "ALTER TABLE t DROP COLUMN name; %1$s; ALTER TABLE t ADD COLUMN note text; %1$s",
+        "CREATE TABLE rebuilt AS TABLE t; %2$s"
+      })
+  void rewrittenFileRevivesNoRowAfterRebuild(String script) throws IOException {
+    String rows = "SELECT *, (id %% 5)::int AS hub FROM (%s)".formatted(selectRows(0, 300));
+    String swap = "BEGIN; DROP TABLE t; ALTER TABLE rebuilt RENAME TO t; COMMIT";
+    writeFile("old/a.parquet", rows);
+    client.execute(
+        CREATE_TABLE, formatAddFiles("old/"), "DELETE FROM t", "INSERT INTO t (id) VALUES (-1)");
+    client.execute(
+        script
+            .formatted("CREATE TABLE rebuilt (LIKE t); INSERT INTO rebuilt TABLE t; " + swap, swap)
+            .split(";"));
+    writeFile("new/b.parquet", rows + " ORDER BY id DESC");
+
+    assertSkippedOrRefused("new/", "1 1");
+  }
+
+  @Test
+  void refusesRunOfRowsWithinMergedFile() throws IOException {
+    client.execute(
+        CREATE_TABLE,
+        "INSERT INTO t SELECT id, nullif('n' || id % 7, 'n0') FROM generate_series(0, 2999) id WHERE id < 1000 OR id >= 1500");
+    writeFile("rewritten.parquet", selectRows(500, 1_500));
+
+    assertRefusedDespiteSkip();
+  }
+
   @Test
   void refusesFileWithInvalidValueInDroppedColumn() throws IOException {
     writeFile("a.parquet", "SELECT 1 AS id, DATE '2026-01-01' AS day");
@@ -170,7 +204,7 @@ class RewrittenFilesTest extends ExternalFileTestBase {
   @ParameterizedTest
   @CsvSource({"SELECT 1, UNION", "SELECT 1, UNION ALL", "OPTIMIZE t, UNION ALL"})
   void refusesCompactionOfOverlappingBatches(String change, String union) throws IOException {
-    client.execute(CREATE_TABLE);
+    client.execute(CREATE_TABLE + " WITH (auto_compaction = false)");
     List<String> batches = new ArrayList<>();
     for (int index = 0; index < 3; index++) {
       batches.add(selectRows(700 * index, 700 * index + 1_000));

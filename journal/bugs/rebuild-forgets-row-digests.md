@@ -1,0 +1,17 @@
+# After a rebuild, ADD FILES added the rewrite of an adopted file
+
+**Found by** an independent model-run test of purges and adoption.
+
+**Symptom.** After DROP COLUMN and a `LIKE` rebuild in either order, or a rebuild by `CREATE TABLE AS`, another engine's rewrite doubled the live rows and revived the deleted ones.
+
+**Cause.** A row digest hashes field ids and the dropped columns. A `LIKE` copy inherited the digests, but has other ids and knows no dropped column. Other rebuilds inherited no digest.
+
+**Fix.** `LIKE` records the id under which each column name is hashed (`DigestIds`). Any other successor with written rows takes the row markers, but no path.
+
+**Rejected, not built.** Keeping the source's field ids and name mapping: a rebuild is the documented way to reuse a name. Hashing all columns of a file: an invalid value in an ignored column would fail the statement.
+
+**Cost.** One property for each column of such a copy, and four digests for each file in the commit of another rebuild.
+
+**Left.** A rebuild without `LIKE` records no ids, so its markers match only if it keeps the field ids of the adopting table. Otherwise only [the live rows](partial-compaction-doubles-rows.md) show a rewrite.
+
+**Test.** `RewrittenFilesTest.rewrittenFileRevivesNoRowAfterRebuild`.

@@ -12,7 +12,6 @@ import io.wharf.table.log.SlotNames;
 import io.wharf.table.log.WarehouseIds;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
@@ -21,21 +20,40 @@ import java.util.TreeSet;
 final class StoreAudit {
   private StoreAudit() {}
 
-  /** Expires all history, and asserts that exactly the reachable table objects remain. */
+  /**
+   * Expires all history, and asserts that exactly the reachable table objects remain, apart from
+   * those that background jobs write or replace meanwhile.
+   */
   static void assertCollectionLeavesReachableSet(SqlClient client, ObjectStore store)
       throws IOException {
     CommitLog log = openLog(store);
     // A reservation holds back the watermark, and is released in the background.
     Concurrency.waitUntil(
         "no reservation is live", () -> readToTail(log).getReservations().isEmpty());
+    Set<String> earlierStoredNames = listStoredNames(store);
+    Set<String> earlierReachableNames = listReachableNames(log);
+
     client.execute("VACUUM RETAIN '0 seconds'");
-    Set<String> reachableNames = new TreeSet<>();
-    log.readToTail()
-        .getTables()
-        .forEach(table -> ObjectReferences.visitTable(table, reachableNames::add));
-    List<String> storedNames =
-        store.list(ObjectNames.DATA_PREFIX).stream().map(ObjectStore.ObjectInfo::name).toList();
-    assertThat(storedNames).containsExactlyElementsOf(reachableNames);
+
+    Set<String> reachableNames = listReachableNames(log);
+    Set<String> storedNames = listStoredNames(store);
+    assertThat(storedNames).containsAll(reachableNames);
+    storedNames.retainAll(earlierStoredNames);
+    storedNames.removeAll(earlierReachableNames);
+    storedNames.removeAll(reachableNames);
+    assertThat(storedNames).as("unreachable objects that VACUUM has left").isEmpty();
+  }
+
+  private static Set<String> listStoredNames(ObjectStore store) throws IOException {
+    Set<String> names = new TreeSet<>();
+    store.list(ObjectNames.DATA_PREFIX).forEach(object -> names.add(object.name()));
+    return names;
+  }
+
+  private static Set<String> listReachableNames(CommitLog log) throws IOException {
+    Set<String> names = new TreeSet<>();
+    log.readToTail().getTables().forEach(table -> ObjectReferences.visitTable(table, names::add));
+    return names;
   }
 
   /** Returns the name of a log slot of a warehouse that this release has created. */

@@ -84,7 +84,7 @@ class BackupTest {
   void createTable() {
     client = cluster.connect(0);
     client.execute(
-        "CREATE TABLE shipments (id bigint, customer integer) WITH (index_columns = 'customer')",
+        "CREATE TABLE shipments (id bigint, customer integer) WITH (index_columns = 'customer', auto_compaction = false)",
         "INSERT INTO shipments SELECT i, i % 100 FROM generate_series(1, 200000) AS g(i)",
         "DELETE FROM shipments WHERE id % 7 = 0");
   }

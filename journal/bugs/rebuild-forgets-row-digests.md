@@ -8,10 +8,12 @@
 
 **Fix.** `LIKE` records the id under which each column name is hashed (`DigestIds`). Any other successor with written rows takes the row markers, but no path.
 
+**Regression.** The first version found a column's id by its name, so a later RENAME COLUMN changed the digests, as an independent model-run test showed. It now goes by the field id, and by name only for a column that the table lacks.
+
 **Rejected, not built.** Keeping the source's field ids and name mapping: a rebuild is the documented way to reuse a name. Hashing all columns of a file: an invalid value in an ignored column would fail the statement.
 
-**Cost.** One property for each column of such a copy, and four digests for each file in the commit of another rebuild.
+**Cost.** Two properties for each column of such a copy, and four digests for each file in the commit of another rebuild.
 
 **Left.** A rebuild without `LIKE` records no ids, so its markers match only if it keeps the field ids of the adopting table. Otherwise only [the live rows](partial-compaction-doubles-rows.md) show a rewrite.
 
-**Test.** `RewrittenFilesTest.rewrittenFileRevivesNoRowAfterRebuild`.
+**Test.** `RewrittenFilesTest.rewrittenFileRevivesNoRowAfterRebuild` and `renameInLikeCopyKeepsRowDigests`.

@@ -3,6 +3,7 @@ package io.wharf.schema;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.ToIntFunction;
 
 /**
  * The ids under which the row digests of adopted files hash their columns.
@@ -11,49 +12,67 @@ import java.util.Set;
  * digests although they have other field ids and lack the dropped columns.
  */
 public final class DigestIds {
-  private static final String PROPERTY_PREFIX = "digest_id.";
+  private static final String NAME_PREFIX = "digest_id.";
+  private static final String FIELD_PREFIX = "field_digest_id.";
 
   private final TableDefinition table;
-  private final Map<String, Integer> inheritedIds;
+  private final Map<String, Integer> idsByName;
+
+  /** The keys are field ids as text. */
+  private final Map<String, Integer> idsByField;
+
+  /** The ids of the columns that the source lacked follow it. */
+  private final int maxInheritedId;
 
   public DigestIds(TableDefinition table) {
     this.table = table;
-    inheritedIds = NameMapping.readFieldIds(table, PROPERTY_PREFIX);
+    idsByName = NameMapping.readFieldIds(table, NAME_PREFIX);
+    idsByField = NameMapping.readFieldIds(table, FIELD_PREFIX);
+    maxInheritedId =
+        Math.max(
+            idsByName.values().stream().reduce(0, Math::max),
+            idsByField.values().stream().reduce(0, Math::max));
   }
 
   /** Returns the names of the file columns that are hashed even if the table ignores them. */
   public Set<String> getInheritedNames() {
-    return inheritedIds.keySet();
+    return idsByName.keySet();
   }
 
-  /** Returns the id of the file column {@code name}, which holds the field {@code fieldId}. */
+  /**
+   * Returns the id of the file column {@code name}.
+   *
+   * @param fieldId the field that it holds, or {@link NameMapping#NO_FIELD} for an inherited name
+   */
   public int getDigestId(String name, int fieldId) {
-    if (inheritedIds.isEmpty()) {
-      return fieldId;
-    }
-    String fieldName = table.hasField(fieldId) ? table.getField(fieldId).name() : name;
-    // The field id of a column that the source lacked may be among the inherited ids.
-    return inheritedIds.getOrDefault(
-        name, inheritedIds.getOrDefault(fieldName, fieldName.hashCode() | Integer.MIN_VALUE));
+    return fieldId == NameMapping.NO_FIELD
+        ? idsByName.getOrDefault(name, NameMapping.NO_FIELD)
+        : idsByField.getOrDefault(String.valueOf(fieldId), maxInheritedId + fieldId);
   }
 
-  /** Returns the properties of a LIKE copy of the table, which are none unless it needs them. */
-  public Map<String, String> describeCopiedIds() {
-    Map<String, Integer> ids = new HashMap<>(inheritedIds);
-    NameMapping.getFieldIdsByName(table)
-        .forEach(
-            (name, fieldId) -> {
-              if (fieldId != NameMapping.NO_FIELD) {
-                ids.put(name, getDigestId(name, fieldId));
-              }
-            });
+  /**
+   * Returns the properties of a LIKE copy of the table, which are none unless it needs them.
+   *
+   * @param copyIdFinder returns the id that a field has in the copy
+   */
+  public Map<String, String> describeCopiedIds(ToIntFunction<Field> copyIdFinder) {
+    Map<String, Integer> fieldIdsByName = NameMapping.getFieldIdsByName(table);
     Map<String, String> properties = new HashMap<>();
-    if (!ids.isEmpty()) {
-      table
-          .fields()
-          .forEach(field -> ids.putIfAbsent(field.name(), getDigestId(field.name(), field.id())));
-      ids.forEach((name, id) -> properties.put(PROPERTY_PREFIX + name, id.toString()));
+    if (idsByName.isEmpty() && fieldIdsByName.isEmpty()) {
+      return properties;
     }
+    idsByName.forEach((name, id) -> properties.put(NAME_PREFIX + name, id.toString()));
+    for (Field field : table.fields()) {
+      String id = String.valueOf(getDigestId(field.name(), field.id()));
+      properties.put(NAME_PREFIX + field.name(), id);
+      properties.put(FIELD_PREFIX + copyIdFinder.applyAsInt(field), id);
+    }
+    fieldIdsByName.forEach(
+        (name, fieldId) -> {
+          if (fieldId != NameMapping.NO_FIELD) {
+            properties.put(NAME_PREFIX + name, String.valueOf(getDigestId(name, fieldId)));
+          }
+        });
     return properties;
   }
 }

@@ -311,7 +311,8 @@ final class TableDefinitionBuilder {
   /** Records that this table has the columns of {@code source}, and copies their former names. */
   void setLikeSource(TableDefinition source) {
     properties.put(TableDefinition.LIKE_SOURCE_ID, String.valueOf(source.id()));
-    properties.putAll(new DigestIds(source).describeCopiedIds());
+    properties.putAll(
+        new DigestIds(source).describeCopiedIds(field -> resolveField(field.name()).id()));
     FieldNames names = new FieldNames(source);
     names
         .getFieldsByFormerName()

@@ -1,8 +1,10 @@
 package io.wharf.tests.guarantees;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.storage.ObjectNames;
+import io.wharf.table.Snapshot;
 import io.wharf.tests.guarantees.InProcessCluster.Pause;
 import io.wharf.tests.guarantees.InProcessCluster.StoreCall;
 import java.io.IOException;
@@ -71,25 +73,45 @@ class DroppedCopyTest {
     String query = "SELECT state FROM system.erasures ORDER BY last_sequence DESC LIMIT 1";
     assertThat(client.query(query)).isEqualTo("purged");
 
-    execute("BEGIN; SET LOCAL wharf.ignore_erasures = on; DROP TABLE s; COMMIT");
+    // The background purge must list the copy's objects before it completes the batch again.
+    String prefix = getObjectPrefix("s");
+    CompletableFuture<Void> resumed = new CompletableFuture<>();
+    cluster.setInterceptor(
+        call -> {
+          if (call.methodName().equals("list") && call.objectName().equals(prefix)) {
+            resumed.join();
+          }
+          return call.action().call();
+        });
 
-    assertThat(client.query(query)).isEqualTo("residual");
+    try {
+      execute("BEGIN; SET LOCAL wharf.ignore_erasures = on; DROP TABLE s; COMMIT");
+      assertThat(client.query(query)).isEqualTo("residual");
+    } finally {
+      resumed.complete(null);
+    }
+
     execute("VACUUM DROPPED");
     assertThat(client.query(query)).isEqualTo("purged");
   }
 
   @Test
   void vacuumDroppedDeletesTableWithPurgedBatch() throws IOException {
-    execute(PURGE + "; INSERT INTO t SELECT n, md5(n::text) FROM generate_series(101, 20000) n");
-    String prefix =
-        ObjectNames.getTablePrefix(
-            cluster.getCommits().getFreshSnapshot().findTable("public", "t").getDefinition().id());
-    execute("BEGIN; SET LOCAL wharf.ignore_erasures = on; DROP TABLE t; COMMIT");
+    execute("ALTER TABLE t SET (auto_compaction = false);" + PURGE);
+    execute("INSERT INTO t SELECT n, md5(n::text) FROM generate_series(101, 20000) n");
+    String prefix = getObjectPrefix("t");
     assertThat(cluster.store.list(prefix)).isNotEmpty();
+    execute("BEGIN; SET LOCAL wharf.ignore_erasures = on; DROP TABLE t; COMMIT");
 
     execute("VACUUM DROPPED");
 
     assertThat(cluster.store.list(prefix)).isEmpty();
+  }
+
+  private String getObjectPrefix(String tableName) {
+    Snapshot snapshot = cluster.getCommits().getFreshSnapshot();
+    return ObjectNames.getTablePrefix(
+        requireNonNull(snapshot.findTable("public", tableName)).getDefinition().id());
   }
 
   @Test

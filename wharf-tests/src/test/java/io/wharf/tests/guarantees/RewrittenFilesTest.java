@@ -89,6 +89,27 @@ class RewrittenFilesTest extends ExternalFileTestBase {
     assertSkippedOrRefused("new/", "1 1");
   }
 
+  @ParameterizedTest
+  @CsvSource({"name, label, zone", "zone, name, zone", "zone, name, label"})
+  void renameInLikeCopyKeepsRowDigests(String renamed, String secondName, String thirdName)
+      throws IOException {
+    String rows = "SELECT id, 'n' || id AS %s, id + 7 AS %s FROM range(300) r (id)";
+    writeFile("first.parquet", selectRows(-9, 0));
+    writeFile("a.parquet", rows.formatted("name", "zone"));
+    client.execute(
+        CREATE_TABLE,
+        formatAddFiles("first.parquet"),
+        "CREATE TABLE rebuilt (LIKE t); INSERT INTO rebuilt TABLE t",
+        "DROP TABLE t; ALTER TABLE rebuilt RENAME TO t",
+        "ALTER TABLE t ADD COLUMN zone bigint",
+        formatAddFiles("a.parquet"),
+        "DELETE FROM t",
+        "ALTER TABLE t RENAME %s TO label".formatted(renamed));
+    writeFile("b.parquet", rows.formatted(secondName, thirdName) + " ORDER BY id DESC");
+
+    assertSkippedOrRefused("b.parquet", "0 0");
+  }
+
   @Test
   void refusesRunOfRowsWithinMergedFile() throws IOException {
     client.execute(

@@ -18,10 +18,10 @@ A client that moves rows, or a join that finds their key by another value, gives
 
 **Beside an erasure whose keys cannot be traced, a dropped or rebuilt table is restored only if the source still has all its values.** No guess about the key is needed: what is still live cannot be revived.
 
-- An erasure is traced if its table has had no load since the backup, every recorded source of its key leads back to the backup's table, and no other column or literal was compared with it. The existing test is then exact.
+- An erasure is traced if its table has had no load since the backup, every recorded source of its key leads back to the backup's table through no other table of the backup, and no other column or literal was compared with it. The existing test is then exact.
 - Renames before the backup are followed too, because a copy is recorded under the names of its time.
 - A member's own domain does not count, because its owner has declared the key.
-- A model is a table whose rebuilds read other tables, none of which got rows from it. A table that a client filled under its own name is none, unless a rebuild had already taken that name. Models keep the column tests, and get a warning.
+- A model is a table whose rebuilds read other tables, and not the table itself. A value that was written back to another table of the backup does not count. A table that a client filled under its own name is none, unless a rebuild had already taken that name. Models keep the column tests, and get a warning after any erasure.
 - Dates and timestamps are not compared, since a calendar or a time of loading changes them in each run.
 - A table that kept its id now gets the exact column test too, which finds rows that a DELETE moved to an archive.
 

@@ -14,7 +14,13 @@ That test also revived a customer in `orders_old`, from a backup between a swap 
 **Fix.** It [refuses the values that the source has lost](../restore-lost-rows.md), whatever the key, and tests the copied columns of tables that kept their ids.
 The search for erased tables follows renames of any age, and a copy without recorded columns counts as untraced. In a model, only a column that has filled the key now turns off the test of the namesake.
 
-**Failed attempts.** See [the earlier ones](restore-misses-renamed-key.md).
+**Failed attempts.** See [the earlier ones](restore-misses-renamed-key.md). A further independent test broke the first version of this fix, and all of these were corrected:
+
+- It refused a model after one write-back to its source, and a member beside another with erasures of its own from before the backup. Both were regressions.
+- It took a rotated or recreated table for a model, because copies from before the backup counted as its rebuild.
+- It trusted a lookup table that the backup's table had filled only in part.
+- In a table that kept its id, it missed dropped columns, a column that one other write had computed, a dropped archive, and renames before the backup.
+- It gave no warning for a refreshed stored view, which is now reported like a model.
 
 **Cost.** More refusals. Nine test cases required the acceptance of a table that had lost values beside such an erasure, which is this bug.
 Six of them now require the refusal, and the same rows with `--allow-unproven-erasures`. In the other three, the rebuild now keeps its values or is that of a model.

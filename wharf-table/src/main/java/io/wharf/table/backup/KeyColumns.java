@@ -27,10 +27,16 @@ final class KeyColumns {
   /** Omits the earlier copies to tables that were gone at the backup. */
   private final ColumnSources laterCopies;
 
+  /** Also follows the renames and updates before the backup. */
+  private final ColumnSources allEvents;
+
+  private final Snapshot saved;
   private final Map<Column, Set<Source>> sourcesByColumn = new HashMap<>();
   private final Map<Column, Set<Source>> directSourcesByColumn = new HashMap<>();
 
   KeyColumns(Snapshot saved, TableLineage lineage) {
+    this.saved = saved;
+    allEvents = new ColumnSources(lineage, 0, _ -> true);
     allCopies = new ColumnSources(lineage, saved.getSequence(), _ -> true);
     laterCopies =
         new ColumnSources(
@@ -56,6 +62,17 @@ final class KeyColumns {
     return selectColumns(table, findSources(target, column));
   }
 
+  /** Like {@link #listSources}, also for copies under any of {@code formerNames}. */
+  List<KeyColumn> listSourcesOfAnyAge(
+      TableDefinition table, Set<Name> formerNames, Name target, String column) {
+    return selectColumns(
+        table,
+        allEvents.findSources(target, List.of(column)).stream()
+            .filter(source -> formerNames.contains(source.table()))
+            .map(source -> new Source(Name.of(table), source.column(), false, source.isDirect()))
+            .collect(Collectors.toSet()));
+  }
+
   private Set<Source> findSources(Name table, String column) {
     return sourcesByColumn.computeIfAbsent(
         new Column(table, column), _ -> allCopies.findSources(table, List.of(column)));
@@ -76,7 +93,12 @@ final class KeyColumns {
    */
   boolean isFilledOnlyFrom(TableDefinition table, Name target, String column) {
     Set<Source> directSources = findDirectSources(target, column);
+    // Another table of the backup may have had values of its own.
     return directSources.stream()
+            .map(Source::table)
+            .filter(name -> !name.equals(Name.of(table)) && !name.equals(target))
+            .allMatch(name -> saved.findTable(name.schemaName(), name.name()) == null)
+        && directSources.stream()
             .noneMatch(
                 source -> listDirectSources(table, source.table(), source.column()).isEmpty())
         && findSources(target, column).stream()

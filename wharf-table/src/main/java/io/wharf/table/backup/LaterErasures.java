@@ -206,7 +206,7 @@ final class LaterErasures {
     }
     if (!erasures.outdatedModelNames.isEmpty()) {
       warnings.add(
-          "these tables have no erase key and were recomputed after the backup, so they may have rows of customers who were erased since: %s. Recompute them before you admit clients"
+          "these tables are in no erase domain and were recomputed after the backup, so they may have rows of customers who were erased since: %s. Recompute or drop them before you admit clients"
               .formatted(String.join(", ", erasures.outdatedModelNames)));
     }
     Snapshot complete =
@@ -299,15 +299,8 @@ final class LaterErasures {
           successors.listErasedCopyTargets(),
           successors::listKeyColumns,
           "was rebuilt without keys that were erased from a table that got its rows");
-    } else if (!StoredViews.isStoredView(definition)
-        && mayLackRows(requireNonNull(present), table)) {
-      checkTargets(
-          definition,
-          successors,
-          keptKeys,
-          successors.listErasedCopyTargets(),
-          successors::listCopiedColumns,
-          "lost rows whose keys were erased from a table that got its rows");
+    } else if (mayLackValues(requireNonNull(present), table)) {
+      checkChangedTable(definition, successors, keptKeys);
     }
     checkTargets(
         definition,
@@ -317,7 +310,7 @@ final class LaterErasures {
         _ -> KeyColumns.listAll(table.getDefinition()),
         "lost its name, and a client may have moved its rows to a table that has erased their keys");
     if (present == null && !StoredViews.isStoredView(definition)) {
-      checkLostValues(definition, successors, keptKeys);
+      checkReplacedTable(definition, successors, keptKeys);
     }
     long addedKeyCount =
         sets.stream().mapToLong(set -> set.countKeysOutside(table.getDefinition())).sum();
@@ -388,24 +381,61 @@ final class LaterErasures {
     }
   }
 
+  /** Tests a table that the source still has, without some of its values. */
+  private void checkChangedTable(
+      TableDefinition restored, TableSuccessors successors, KeptKeyFinder keptKeys) {
+    if (StoredViews.isStoredView(restored)) {
+      reportModel(restored, successors);
+      return;
+    }
+    checkTargets(
+        restored,
+        successors,
+        keptKeys,
+        successors.listErasedRelatives(),
+        successors::listCopiedColumns,
+        "lost rows whose keys were erased from a table that got its rows");
+    checkLostValues(restored, successors, keptKeys, successors.findDroppedTarget());
+  }
+
   /**
    * A client or a join can give rows a key that none of their columns has. So beside an erasure of
    * such keys, a table that the source no longer has may keep only the values that are still live.
    * Each run of a model removes values, so a model is only reported.
    */
-  private void checkLostValues(
+  private void checkReplacedTable(
       TableDefinition restored, TableSuccessors successors, KeptKeyFinder keptKeys) {
-    Field key = TableKeys.findEraseKey(restored);
-    Name target =
-        successors.findUntracedTarget(
-            other -> key != null && repeatsErasures(restored, new KeyColumn(key, false), other));
-    if (target == null) {
+    if (successors.isModel()) {
+      reportModel(restored, successors);
       return;
     }
-    if (successors.isModel()) {
-      if (key == null && newer.findTable(restored.schemaName(), restored.name()) != null) {
-        outdatedModelNames.add("\"%s.%s\"".formatted(restored.schemaName(), restored.name()));
-      }
+    checkLostValues(
+        restored,
+        successors,
+        keptKeys,
+        successors.findUntracedTarget(other -> repeatsLaterErasures(restored, other)));
+  }
+
+  private void reportModel(TableDefinition restored, TableSuccessors successors) {
+    if (!EraseDomains.isMember(restored) && successors.hasAnyErasedTable()) {
+      outdatedModelNames.add("\"%s.%s\"".formatted(restored.schemaName(), restored.name()));
+    }
+  }
+
+  /** A member may have erasures of its own from before the backup. */
+  private boolean repeatsLaterErasures(TableDefinition restored, ErasedTarget other) {
+    return EraseDomains.isMember(restored)
+        && EraseDomains.listMissingSets(restored, other.owner()).stream()
+            .allMatch(set -> loadSet(set).getAddedFiles().isEmpty());
+  }
+
+  /** Refuses the values that the source has lost, unless {@code target} is null. */
+  private void checkLostValues(
+      TableDefinition restored,
+      TableSuccessors successors,
+      KeptKeyFinder keptKeys,
+      @Nullable Name target) {
+    if (target == null) {
       return;
     }
     restored.fields().stream()
@@ -418,7 +448,7 @@ final class LaterErasures {
             field ->
                 addUnprovenCause(
                     restored,
-                    "was dropped, or rebuilt without values of column \"%s\", and its rows may have reached \"%s.%s\" under keys that were erased there"
+                    "was dropped or has lost values of column \"%s\", and its rows may have reached \"%s.%s\" under keys that were erased there"
                         .formatted(field.name(), target.schemaName(), target.name())));
   }
 
@@ -429,14 +459,18 @@ final class LaterErasures {
         || type.kind() == TypeKind.TIMESTAMPTZ;
   }
 
-  /** Returns false if {@code present} has all rows of {@code table}, in the same files. */
-  private static boolean mayLackRows(TableState present, TableState table) {
-    return table.getFiles().stream()
-        .anyMatch(
-            version -> {
-              FileVersion live = present.findFile(version.file().id());
-              return live == null || !live.deleted().equals(version.deleted());
-            });
+  /**
+   * Returns false if {@code present} has all rows and columns of {@code table}, in the same files.
+   */
+  private static boolean mayLackValues(TableState present, TableState table) {
+    return !table.getDefinition().fields().stream()
+            .allMatch(field -> present.getDefinition().hasField(field.id()))
+        || table.getFiles().stream()
+            .anyMatch(
+                version -> {
+                  FileVersion live = present.findFile(version.file().id());
+                  return live == null || !live.deleted().equals(version.deleted());
+                });
   }
 
   /** Returns whether the restore erases all keys of {@code other} from {@code column} anyway. */

@@ -36,6 +36,7 @@ final class LineageGraph {
   /** By source, the targets of those renames. */
   private final Map<Name, List<Name>> renamesBySource = new HashMap<>();
 
+  private final Map<Name, Long> copySequencesByTarget = new HashMap<>();
   private final boolean isComplete;
   private final Set<Name> liveNames;
 
@@ -56,7 +57,9 @@ final class LineageGraph {
         .sequencesByEvent()
         .forEach(
             (event, sequence) -> {
-              if (event.kind() == Kind.RENAME) {
+              if (event.kind() == Kind.COPY) {
+                copySequencesByTarget.merge(event.target(), sequence, Math::max);
+              } else if (event.kind() == Kind.RENAME) {
                 renamesByTarget
                     .computeIfAbsent(event.target(), _ -> new HashMap<>())
                     .put(event.name(), sequence);
@@ -143,19 +146,19 @@ final class LineageGraph {
   }
 
   /**
-   * Returns whether the tables that took {@code name} after {@code sequence} were filled from other
-   * tables, none of which has got rows from under that name.
+   * Returns whether a statement has filled a table under {@code filled} after {@code sequence}, and
+   * none with rows of {@code name}. Those that another table of the backup has received are its
+   * own.
    */
-  boolean isRecomputed(Name name, long sequence) {
-    List<Name> renamedNames = listRenamedNames(name, sequence);
-    return (renamedNames.isEmpty() ? List.of(name) : renamedNames)
-        .stream()
-            .map(filled -> sourcesByName.getOrDefault(filled, List.of()))
-            .allMatch(
-                sources ->
-                    !sources.isEmpty()
-                        && sources.stream()
-                            .noneMatch(source -> findSourceNames(source).contains(name)));
+  boolean isFilledFromOthers(Name filled, long sequence, Name name) {
+    return copySequencesByTarget.getOrDefault(filled, 0L) > sequence
+        && !findReachableNames(
+                sourcesByName.getOrDefault(filled, List.of()),
+                source ->
+                    savedNames.contains(source) && !findLaterNames(name).contains(source)
+                        ? Stream.empty()
+                        : sourcesByName.getOrDefault(source, List.of()).stream())
+            .contains(name);
   }
 
   /** Returns those of {@link #findSuccessorNames} that recorded renames and copies reach. */
@@ -181,11 +184,16 @@ final class LineageGraph {
    */
   Set<Name> findRelatedNames(Name start) {
     return findReachableNames(
-        findReachableNames(List.of(start), name -> listRenamedNames(name, 0).stream()),
+        findFormerNames(start),
         name ->
             Stream.concat(
                 renamesBySource.getOrDefault(name, List.of()).stream(),
                 streamTargets(name, Kind.COPY)));
+  }
+
+  /** Returns {@code start}, and the names that were ever renamed to it. */
+  Set<Name> findFormerNames(Name start) {
+    return findReachableNames(List.of(start), name -> listRenamedNames(name, 0).stream());
   }
 
   /** Returns the names outside the backup that may have got rows of {@code start}. */

@@ -20,6 +20,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
@@ -224,16 +225,15 @@ final class TableSuccessors {
   @Nullable Name findUntracedTarget(Predicate<ErasedTarget> isRepeated) {
     Set<Name> targetNames = graph.findRelatedNames(Name.of(table));
     targetNames.addAll(graph.getLoadTargetNames());
-    return Stream.concat(
-            listErasedTargets(targetNames).stream()
-                .filter(isRepeated.negate())
-                .filter(
-                    target ->
-                        graph.getLoadTargetNames().contains(target.name())
-                            || !keyColumns.isFilledOnlyFrom(table, target.name(), target.keyName()))
-                .map(ErasedTarget::name),
-            graph.streamLaterEvents(targetNames, Kind.ERASURE).map(Event::name).sorted())
+    return listErasedTargets(targetNames).stream()
+        .filter(isRepeated.negate())
+        .filter(
+            target ->
+                graph.getLoadTargetNames().contains(target.name())
+                    || !keyColumns.isFilledOnlyFrom(table, target.name(), target.keyName()))
+        .map(ErasedTarget::name)
         .findFirst()
+        .or(() -> findDroppedTarget(targetNames))
         .orElse(null);
   }
 
@@ -249,23 +249,57 @@ final class TableSuccessors {
           .anyMatch(
               former ->
                   saved.findTable(former.schemaName(), former.name()) != null
-                      && graph.isRecomputed(former, 0)
+                      && isRecomputed(former, graph.listRenamedNames(former, 0), 0)
                       && (EraseDomains.isMember(table)
                           || listErasedTargets(Set.of(former)).isEmpty()));
     }
+    List<Name> renamedNames = graph.listRenamedNames(name, saved.getSequence());
     // A table that a client had filled is the only record of its rows, whatever has replaced it.
-    return graph.isRecomputed(name, saved.getSequence())
+    return isRecomputed(
+            name, renamedNames.isEmpty() ? List.of(name) : renamedNames, saved.getSequence())
         && (!saved.getLineage().hasLoad(table) || saved.getLineage().hasRenameTo(table));
+  }
+
+  private boolean isRecomputed(Name name, List<Name> filledNames, long sequence) {
+    return !filledNames.isEmpty()
+        && filledNames.stream()
+            .allMatch(filled -> graph.isFilledFromOthers(filled, sequence, name));
+  }
+
+  /** Returns whether any table has erasures since the backup. */
+  boolean hasAnyErasedTable() {
+    return !listErasedTargets(graph.getLiveNames()).isEmpty();
+  }
+
+  /** Returns a table that was filled from {@code table} and dropped with later tombstones. */
+  @Nullable Name findDroppedTarget() {
+    return findDroppedTarget(graph.findRelatedNames(Name.of(table))).orElse(null);
+  }
+
+  private Optional<Name> findDroppedTarget(Set<Name> targetNames) {
+    return graph.streamLaterEvents(targetNames, Kind.ERASURE).map(Event::name).sorted().findFirst();
+  }
+
+  /** Returns {@link #listErasedCopyTargets}, and those that renames before the backup lead to. */
+  List<ErasedTarget> listErasedRelatives() {
+    return listErasedTargets(graph.findRelatedNames(Name.of(table)));
   }
 
   boolean hasKeptName() {
     return hasKeptName;
   }
 
-  /** Returns those of {@link #listKeyColumns} whose values can be tested against tombstones. */
+  /**
+   * Returns the columns that may ever have filled the key of {@code target}. One that was also
+   * computed is tested like the others, since another write may have copied it unchanged.
+   */
   List<KeyColumn> listCopiedColumns(ErasedTarget target) {
-    return keyColumns.listSources(table, target.name(), target.keyName()).stream()
-        .filter(column -> !column.isComputed())
+    return keyColumns
+        .listSourcesOfAnyAge(
+            table, graph.findFormerNames(Name.of(table)), target.name(), target.keyName())
+        .stream()
+        .filter(column -> TableKeys.isKeyType(column.field().type()))
+        .map(column -> new KeyColumn(column.field(), false))
         .toList();
   }
 

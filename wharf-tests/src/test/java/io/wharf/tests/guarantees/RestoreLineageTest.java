@@ -266,8 +266,7 @@ class RestoreLineageTest {
 
     assertThatThrownBy(() -> Restore.run(backup, restored, cluster.store, false))
         .hasFieldOrPropertyWithValue("sqlState", SqlState.FEATURE_NOT_SUPPORTED)
-        .hasMessageMatching(
-            ".*public.raw.* rebuilt without values of column .*\\nRestore a newer.*");
+        .hasMessageMatching(".*public.raw.* has lost values of column .*\\nRestore a newer.*");
     Restore.run(backup, restored, cluster.store, true);
 
     assertRestoredRows(script.substring(script.lastIndexOf('|') + 1));

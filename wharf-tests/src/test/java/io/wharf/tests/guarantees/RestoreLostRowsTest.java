@@ -31,6 +31,8 @@ class RestoreLostRowsTest {
   private static final String ERASE_AFTER_SWAP =
       "BEGIN; ALTER TABLE live RENAME TO orders; ALTER TABLE staged RENAME TO live; COMMIT; ALTER TABLE live SET (erase_key = 'customer')|"
           + "DROP TABLE orders; ERASE FROM live WHERE customer = 42";
+  private static final String FILL_FROM_LANDING =
+      "CREATE TABLE landing AS TABLE orders; DROP TABLE orders; CREATE TABLE staged AS TABLE payments; ALTER TABLE staged RENAME TO orders; INSERT INTO orders TABLE landing";
   private static final String SWAP =
       "DROP TABLE orders; ALTER TABLE staged RENAME TO orders; COMMIT;";
   private static final String REBUILD =
@@ -96,6 +98,28 @@ class RestoreLostRowsTest {
         "ALTER TABLE orders RENAME TO live; CREATE TABLE staged AS TABLE live;" + ERASE_AFTER_SWAP,
         "ALTER TABLE orders RENAME TO landing; CREATE TABLE staged AS TABLE landing; ALTER TABLE staged RENAME TO live; CREATE TABLE staged AS TABLE landing;"
             + ERASE_AFTER_SWAP,
+        FILL_FROM_LANDING
+            + "|"
+            + LOAD
+            + "DROP TABLE orders; CREATE TABLE orders (id bigint);"
+            + ERASE,
+        "ALTER TABLE orders RENAME TO landing; CREATE TABLE live AS TABLE landing; ALTER TABLE live RENAME TO orders; CREATE TABLE live (id bigint)|"
+            + LOAD
+            + "DROP TABLE orders;"
+            + ERASE,
+        "INSERT INTO payments SELECT id, customer FROM orders WHERE id = 2|"
+            + JOIN
+            + "DROP TABLE orders;"
+            + ERASE,
+        "|INSERT INTO sales SELECT customer FROM orders; ALTER TABLE orders DROP customer; ERASE FROM sales WHERE buyer = 42",
+        "|INSERT INTO sales SELECT customer + 1 FROM orders;"
+            + MOVE
+            + "ERASE FROM sales WHERE buyer = 42",
+        "ALTER TABLE sales RENAME TO other|CREATE TABLE sales (LIKE other INCLUDING ALL);"
+            + MOVE
+            + "ERASE FROM sales WHERE buyer = 42; SET wharf.ignore_erasures = on; DROP TABLE sales",
+        "INSERT INTO sales SELECT customer FROM orders; ALTER TABLE sales RENAME TO archive|DELETE FROM orders; ERASE FROM archive WHERE buyer = 42",
+        "ALTER TABLE orders RENAME TO live; INSERT INTO sales SELECT customer FROM live; ALTER TABLE live RENAME TO orders|TRUNCATE orders; ERASE FROM sales WHERE buyer = 42",
         "|" + MOVE + "ERASE FROM sales WHERE buyer = 42",
         "ALTER TABLE orders SET (erase_key = 'customer')|"
             + MOVE
@@ -115,6 +139,10 @@ class RestoreLostRowsTest {
       strings = {
         "|" + LOAD + "DROP TABLE orders",
         LOAD + "|DROP TABLE orders;" + ERASE,
+        "CREATE ERASE DOMAIN d AS bigint; ERASE FROM sales WHERE buyer = 99; ALTER TABLE sales SET (erase_domain = 'd');"
+            + "ALTER TABLE orders SET (erase_key = 'customer', erase_domain = 'd')|"
+            + LOAD
+            + "DROP TABLE orders; ERASE FROM DOMAIN d WHERE VALUE = 1042",
         "|" + LOAD + "DELETE FROM orders;" + ERASE,
         "|" + MOVE + LOAD + ERASE,
         "|INSERT INTO sales SELECT customer FROM orders; DELETE FROM orders WHERE id = 2; ERASE FROM sales WHERE buyer = 42",
@@ -166,9 +194,27 @@ class RestoreLostRowsTest {
     assertThat(warnings)
         .singleElement()
         .asString()
-        .contains("\"public.recent\", \"public.totals\".");
+        .contains("\"public.recent\", \"public.totals\", \"public.totals_old\".");
     assertThat(queryRestored("SELECT total, count(*) FROM totals, recent GROUP BY 1"))
         .isEqualTo("3 2");
+  }
+
+  @Test
+  void acceptsAndReportsModelThatWasWrittenBackAndRefreshedView() throws IOException {
+    String query = "SELECT sum(customer) AS total FROM orders";
+    runAroundBackup(
+        "CREATE TABLE totals AS %s; UPDATE orders SET id = total FROM totals;".formatted(query)
+            + "CREATE MATERIALIZED VIEW report AS SELECT customer FROM orders ORDER BY 1 LIMIT 1|"
+            + "INSERT INTO orders VALUES (3, 3); REFRESH MATERIALIZED VIEW report;"
+            + formatSwap("totals", query)
+            + "DROP TABLE totals_old;"
+            + LOAD
+            + ERASE);
+
+    assertThat(Restore.run(backup, restored, cluster.store, false).warnings())
+        .singleElement()
+        .asString()
+        .contains("\"public.report\", \"public.totals\".");
   }
 
   private static String formatSwap(String name, String query) {

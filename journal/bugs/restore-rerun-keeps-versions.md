@@ -10,6 +10,9 @@
 
 **Failed attempts.** None.
 
-**Cost.** A rerun needs the permissions of a purge. If it is killed between its last write and these deletions, the versions stay, so it must be repeated into an empty store.
+**Cost.** A rerun needs the permissions of a purge. It tries to delete versions once before its last write, so that a failure leaves the restore unfinished.
 
-**Test.** `VersionedStorePurgeTest.rerunOfRestoreDeletesVersionsOfOlderBackup`.
+**Left.** If it is killed between its last write and the deletions, the versions stay, and a further run finds a warehouse.
+The objects cannot go earlier: no store has a conditional deletion, so a stalled run would delete files that the warehouse of another backup needs.
+
+**Test.** `VersionedStorePurgeTest.rerunOfRestoreDeletesVersionsOfOlderBackup` and `rerunOfRestoreWithoutPermissionCanBeRepeated`. `rerunOfRestoreThatFailsAfterItsLastWriteKeepsVersions` has an assertion that is expected to fail.

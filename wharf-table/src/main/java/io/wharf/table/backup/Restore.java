@@ -88,6 +88,10 @@ public final class Restore {
     if (erasureSource != null) {
       DirectoryRecords.copyRecords(erasureSource, target);
     }
+    if (isRerun) {
+      // A missing permission must end the run while it can still be repeated.
+      target.deleteNoncurrentVersions(ObjectNames.DATA_PREFIX);
+    }
     LogStore.createLog(environment, restored, marker);
     // Until now, another run could have finished with these objects.
     storedNames.removeAll(ReachableObjects.of(restored).getNames());

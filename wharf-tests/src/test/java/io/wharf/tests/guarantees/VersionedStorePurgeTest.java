@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -25,6 +26,8 @@ class VersionedStorePurgeTest {
   private static final String COLLECT_ALL = "VACUUM RETAIN '0 seconds'";
 
   private final Set<String> noncurrentNames = ConcurrentHashMap.newKeySet();
+  private final Set<String> restoredVersions = ConcurrentHashMap.newKeySet();
+  private final ObjectStore restored = createVersionedStore(restoredVersions);
   private InProcessCluster cluster;
   private SqlClient client;
 
@@ -106,20 +109,63 @@ class VersionedStorePurgeTest {
 
   @Test
   void rerunOfRestoreDeletesVersionsOfOlderBackup() throws IOException {
+    ObjectStore newer = refuseOlderBackup();
+
+    Restore.run(newer, restored, cluster.store, false);
+
+    assertThat(restoredVersions).isEmpty();
+  }
+
+  @Test
+  void rerunOfRestoreWithoutPermissionCanBeRepeated() throws IOException {
+    ObjectStore newer = refuseOlderBackup();
+    assertThatThrownBy(() -> Restore.run(newer, failVersionDeletion(0), cluster.store, false))
+        .isInstanceOf(IOException.class);
+
+    Restore.run(newer, restored, cluster.store, false);
+
+    assertThat(restoredVersions).isEmpty();
+  }
+
+  /** Its last assertion is expected to fail, as an open bug. */
+  @Test
+  void rerunOfRestoreThatFailsAfterItsLastWriteKeepsVersions() throws IOException {
+    ObjectStore newer = refuseOlderBackup();
+
+    assertThatThrownBy(() -> Restore.run(newer, failVersionDeletion(1), cluster.store, false))
+        .isInstanceOf(IOException.class);
+
+    assertThatThrownBy(() -> Restore.run(newer, restored, cluster.store, false))
+        .hasMessageContaining("holds a warehouse");
+    assertThatThrownBy(() -> assertThat(restoredVersions).isEmpty())
+        .isInstanceOf(AssertionError.class);
+  }
+
+  /** Leaves the files of an older backup in {@code restored}, and returns one after their purge. */
+  private ObjectStore refuseOlderBackup() throws IOException {
     ObjectStore older = new MemoryObjectStore();
     Backup.run(cluster.store, older, false);
     client.execute("UPDATE t SET id = 1000003 WHERE id = 4000012");
     purgeCustomer();
     ObjectStore newer = new MemoryObjectStore();
     Backup.run(cluster.store, newer, false);
-    Set<String> restoredVersions = ConcurrentHashMap.newKeySet();
-    ObjectStore restored = createVersionedStore(restoredVersions);
     assertThatThrownBy(() -> Restore.run(older, restored, cluster.store, false))
         .hasMessageContaining("Restore a newer backup");
+    return newer;
+  }
 
-    Restore.run(newer, restored, cluster.store, false);
-
-    assertThat(restoredVersions).isEmpty();
+  private ObjectStore failVersionDeletion(int allowedCallCount) {
+    AtomicInteger callCount = new AtomicInteger();
+    return new ForwardingObjectStore(restored) {
+      @Override
+      public void deleteNoncurrentVersions(String prefix, Predicate<String> nameFilter)
+          throws IOException {
+        if (callCount.getAndIncrement() >= allowedCallCount) {
+          throw new IOException("cannot delete the versions under " + prefix);
+        }
+        super.deleteNoncurrentVersions(prefix, nameFilter);
+      }
+    };
   }
 
   private static ObjectStore createVersionedStore(Set<String> noncurrentNames) {

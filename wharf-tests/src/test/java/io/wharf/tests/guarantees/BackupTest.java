@@ -10,7 +10,10 @@ import io.wharf.storage.ExternalFiles;
 import io.wharf.storage.ForwardingObjectStore;
 import io.wharf.storage.MemoryObjectStore;
 import io.wharf.storage.ObjectStore;
+import io.wharf.storage.RangeReader;
 import io.wharf.storage.S3Options;
+import io.wharf.storage.parquet.ByteRange;
+import io.wharf.storage.parquet.ParquetFooter;
 import io.wharf.table.Snapshot;
 import io.wharf.table.backup.Backup;
 import io.wharf.table.backup.CopyReport;
@@ -695,7 +698,7 @@ class BackupTest {
         Stream.concat(names.stream(), Stream.of(listNames(copy, "log/").getLast())).toList()) {
       byte[] content = copy.getExisting(name);
       byte[] corrupt = content.clone();
-      corrupt[Math.min(content.length / 2, 5000)] ^= 1;
+      corrupt[findChecksummedOffset(name, content)] ^= 1;
       copy.put(name, List.of(ByteBuffer.wrap(corrupt)));
       assertThat(listCorruptNames(copy)).containsExactly(name);
       copy.put(name, List.of(ByteBuffer.wrap(content)));
@@ -736,6 +739,22 @@ class BackupTest {
         latest.getSequence(),
         names::add);
     return listNames(store, "data/").stream().filter(names::contains).toList();
+  }
+
+  /** Parquet's page headers have no checksum, so this takes the end of a page's content. */
+  private static int findChecksummedOffset(String name, byte[] content) {
+    if (!name.endsWith(".parquet")) {
+      return Math.min(content.length / 2, 5000);
+    }
+    ParquetFooter footer = ParquetFooter.read(RangeReader.of(name, content));
+    ByteRange range =
+        footer
+            .getRowGroups()
+            .getFirst()
+            .getChunk(footer.getColumns().getFirst())
+            .listRanges()
+            .getFirst();
+    return Math.toIntExact(range.endOffset() - 1);
   }
 
   private static List<String> listCorruptNames(ObjectStore store) throws IOException {

@@ -9,5 +9,6 @@
   Recording it in the INSERT was rejected, because a new schema version fails the table's other writers. The first version missed the open transaction, whose overlay has no lineage.
 - **Regression:** an independent model-run test found that `UPDATE orders SET customer_id = c.id FROM customers c` made `id` a former name, which refused ordinary files. A name now moves only if one write fills both columns from one table, and `unknown_former_names = false` ends the search.
 - **Left:** an INSERT that fills only the later column has the same lineage as that lookup, so its source's files still match by the present names. `partial_insert_loads_wrong_column.py` is expected to fail.
+  So is `add_files_ignores_rename_before_copy.py`, from a later test: the lineage records a source's RENAME COLUMN like `UPDATE ... SET previous = current`, after which files are ordinary.
 - **Cost:** one pass over the lineage in each ADD FILES, which was not timed. The lineage is by table name, so an earlier staging table can cause a needless refusal of a file that lacks a column.
 - **Test:** `AdoptedColumnsTest.refusesNameThatCopyGaveToEarlierColumn`, the two tests after it, and `inserted_copy_loads_wrong_column.py`.

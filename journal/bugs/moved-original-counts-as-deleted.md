@@ -17,9 +17,11 @@
 **Later fix.** A copy followed by a deletion, as with `rsync --remove-source-files`, has another inode. The record now also has a hash of the name, the size and both ends, and the same search finds that.
 A table's own files do not count, because equal files of different partitions are ordinary. That costs two reads of 4 KiB for each file, at its adoption and in each check while it is listed.
 
+An independent model-run test then found that a subdirectory such as `eu/` passed for the table's directory. ADD FILES now records the directory that it names, whose parent is searched too.
+
 **Why no complete fix exists.** A move on S3 or between volumes is a copy and a deletion. Afterward the source is in the same state as after the deletion alone, which must complete the purge.
 The file that Wharf knew is then indeed deleted. `FORGET FILES` would prove no more about the copy, and only make the operator assert it.
 
 **Cost.** One more object for each directory of an ADD FILES, and a walk of up to a million entries when an original has gone. Neither was timed. `PurgeTest` had used a move as its deletion, and now deletes.
 
-**Test.** `PurgeProofTest.movedOriginalStaysResidual`, the test after it, and `purge_misses_copied_original.py`. `purge_misses_distant_original.py` is expected to fail.
+**Test.** `PurgeProofTest.movedOriginalStaysResidual`, the two tests after it, and `purge_misses_copied_original.py`. `purge_misses_distant_original.py` is expected to fail.

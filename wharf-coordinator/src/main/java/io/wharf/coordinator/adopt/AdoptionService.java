@@ -184,6 +184,8 @@ public final class AdoptionService {
     changes.addAll(
         Change.EditAdoptions.planAddition(
             tableId, aliases.stream().map(LocationAliases::computeDigest).toList()));
+    directories.recordTableDirectories(
+        pattern, sources.stream().map(source -> source.file().location()).toList());
     return planAdoption(changes, definition, sources, absentDigests, snapshot, cancellation);
   }
 

@@ -66,6 +66,16 @@ record MovedOriginals(ObjectStore store) {
     }
   }
 
+  /** Records that an ADD FILES has found files in the subdirectories of {@code directory}. */
+  void recordTableDirectory(Path directory) {
+    String name = getTableDirectoryName(directory);
+    try {
+      boolean _ = store.get(name) != null || store.putIfAbsent(name, new byte[0]);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   /**
    * Returns those of {@code absentFiles} that exist near their directory, under a path that {@code
    * listedLocations} lacks.
@@ -76,13 +86,16 @@ record MovedOriginals(ObjectStore store) {
       List<Path> absentFiles, Set<String> listedLocations, Predicate<String> isTracked) {
     Map<Path, Map<String, Set<Path>>> identitiesByRoot = new HashMap<>();
     Set<Path> movedFiles = new HashSet<>();
+    Map<Path, Boolean> recordsByDirectory = new HashMap<>();
     try {
       for (Map.Entry<Path, List<Path>> group :
           absentFiles.stream().collect(Collectors.groupingBy(Path::getParent)).entrySet()) {
-        readIdentities(
-            group.getKey(),
-            group.getValue(),
-            identitiesByRoot.computeIfAbsent(findSearchRoot(group.getKey()), _ -> new HashMap<>()));
+        for (Path root : findSearchRoots(group.getKey(), recordsByDirectory)) {
+          readIdentities(
+              group.getKey(),
+              group.getValue(),
+              identitiesByRoot.computeIfAbsent(root, _ -> new HashMap<>()));
+        }
       }
       for (Map.Entry<Path, Map<String, Set<Path>>> search : identitiesByRoot.entrySet()) {
         if (!search.getValue().isEmpty()) {
@@ -111,6 +124,22 @@ record MovedOriginals(ObjectStore store) {
         }
       }
     }
+  }
+
+  /** The nearest root has a search of its own, since that of a recorded one may reach its limit. */
+  private Set<Path> findSearchRoots(Path directory, Map<Path, Boolean> recordsByDirectory)
+      throws IOException {
+    Path nearestRoot = findSearchRoot(directory);
+    Set<Path> roots = new HashSet<>(Set.of(nearestRoot));
+    for (Path ancestor = nearestRoot; ancestor != null; ancestor = ancestor.getParent()) {
+      if (!recordsByDirectory.containsKey(ancestor)) {
+        recordsByDirectory.put(ancestor, store.get(getTableDirectoryName(ancestor)) != null);
+      }
+      if (recordsByDirectory.getOrDefault(ancestor, false)) {
+        roots.add(findSearchRoot(ancestor));
+      }
+    }
+    return roots;
   }
 
   /** Returns the parent of the table's directory, but stays below "/" and within the volume. */
@@ -223,6 +252,10 @@ record MovedOriginals(ObjectStore store) {
   /** A path can hold an erased key. */
   private static String computeDigest(Path path) {
     return LocationAliases.computeDigest(path.toString()).toString();
+  }
+
+  private static String getTableDirectoryName(Path directory) {
+    return DirectoryRecords.PREFIX + computeDigest(directory) + "-table";
   }
 
   private static String getPrefix(Path directory) {

@@ -1,5 +1,6 @@
 package io.wharf.coordinator.adopt;
 
+import io.wharf.storage.ExternalFiles;
 import io.wharf.storage.ObjectStore;
 import io.wharf.table.backup.DirectoryRecords;
 import io.wharf.table.model.LocationAliases;
@@ -63,6 +64,21 @@ public record OriginalDirectories(ObjectStore store) {
                     MAX_PARALLEL_WRITE_COUNT,
                     group -> identities.recordFiles(group.getKey(), group.getValue())))
             .count();
+  }
+
+  /** Records the local directories in whose subdirectories {@code pattern} has matched files. */
+  void recordTableDirectories(String pattern, List<String> locations) {
+    Set<String> directories = new HashSet<>();
+    for (String location : locations) {
+      String matchedPart = isLocal(location) ? ExternalFiles.getMatchedPart(pattern, location) : "";
+      if (matchedPart.lastIndexOf('/') > 0) {
+        directories.add(location.substring(0, location.length() - matchedPart.length() + 1));
+      }
+    }
+    for (String directory : directories) {
+      new MovedOriginals(store)
+          .recordTableDirectory(Path.of(ExternalFiles.resolveLinks(directory)));
+    }
   }
 
   /**

@@ -355,6 +355,24 @@ class PurgeProofTest {
     assertThat(getStates()).isEqualTo("purged");
   }
 
+  @Test
+  void originalThatLeftSubdirectoryOfTableStaysResidual(@TempDir Path lake) throws IOException {
+    Path original = Files.createDirectories(lake.resolve("shipments/eu")).resolve("a.parquet");
+    try (SqlClient duckDb = new SqlClient("jdbc:duckdb:")) {
+      duckDb.execute("COPY (SELECT * FROM range(100) r(id)) TO '%s'".formatted(original));
+    }
+    client.execute(
+        "CREATE TABLE s (id bigint) WITH (erase_key = 'id')",
+        "ALTER TABLE s ADD FILES '%s/shipments/'".formatted(lake),
+        "ERASE FROM s WHERE id = 42",
+        "OPTIMIZE s PURGE");
+
+    Files.move(original, Files.createDirectory(lake.resolve("archive")).resolve("a.parquet"));
+    client.execute("VACUUM s");
+
+    assertThat(getStates()).isEqualTo("residual");
+  }
+
   @ParameterizedTest
   @CsvSource({"archive, residual", "shipments/day=2, purged"})
   void copiedOriginalStaysResidualUnlessCopyIsLiveFile(

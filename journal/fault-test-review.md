@@ -213,6 +213,32 @@ These earlier changes had no verdict by name:
 | `coordinator_outlives_rollback.py`, `empty_input_not_noticed.py` | eb2f2d6f, f0d802a9 | Only their docstrings changed |
 | `KeepAliveSocketFactory` moves to the benchmark's driver | d3eab8b7 | Only its package changed |
 
+## The last fixes
+
+This is a second model-run reading, of every changed or removed line of an existing test, checker, harness or reproduction from 2ad58f0a to 9b03f80d. No test was run for it.
+No fault test's limits, timing or seeds were loosened.
+
+| Test and change | Verdict |
+|---|---|
+| `StoreAudit`: only the objects that were unreachable before its VACUUM must be gone | Corrected: [the promise](../docs/guarantees.md#objects-that-outlive-a-vacuum) omits the objects of concurrent compactions. But **looser than that needs:** it also ignores what the VACUUM itself writes or makes unreachable |
+| `BackupTest`: its table has no automatic compaction | Corrected: a compaction between two backups removed the object that a case had damaged. The assertions and the injected failures are the same, and the case beside other statements runs its own OPTIMIZE |
+| `BackupTest`: `verify` must find a flipped bit in a page's content, instead of at a fixed offset | Corrected: that offset could fall on a page header, which has no checksum. `ParquetCorruptionTest` requires that no flipped bit changes a row |
+| `RewrittenFilesTest`: an accepted file repeats 4% of another instead of 10%, and the second of 40 overlapping files needs `'add'` | **Narrower, as is the promise,** with an upgrade step: those files [cannot be told from a compaction's output](bugs/partial-compaction-doubles-rows.md). The refusal and the final counts are required |
+| `RestoreLineageTest`: six accepted restores must be refused | **Narrower, as is the promise:** such logs [revived customers](bugs/restore-revives-untraced-rows.md). The same rows are required with the option, and two new cases keep the acceptance for a target without loads |
+| `RestoreColumnLineageTest`: three accepted rebuilds keep all their values, or are those of a model | **Narrower,** for the same reason. `RestoreLostRowsTest` requires the refusal of such losses. One case has a second key |
+| `restore_refuses_unrelated_id_column.py`: the table is a model | Narrower: the refusal of the former table is now intended. It is still expected to fail |
+| `pyiceberg_null_list_is_empty.py`: a refusal passes, and so do empty values with a header | Follows [the fix](bugs/pyiceberg-null-list.md), which is a refusal. No wrong row is accepted by default |
+| `ManyPendingPurgesTest`: 1 to 40 listings, instead of 5 to 90 and 20 to 270 | Stricter. The lower bound only shows that the counter works |
+| `ResponsibleRoleTest`: both guesses commit under EXISTS | Stricter: the outcome must still not depend on the guess, and a correlated count keeps the case in which both conflict |
+| `BackupSequence`: no excused refusal, no skipped reload, and one more operation | Stricter. A seed gives another sequence |
+| `AutomaticViewTest`: the view is also stored during the VACUUM | Stricter |
+| `implicit-order.sql`: the series of 2 billion values runs only on Wharf | As strict for Wharf: the query and its rows are the same |
+| `BenchCommand`: the history checker opens no unused connection | As strict: no check used it, and only its closing failed |
+| `rebuild_forgets_originals.py`: the originals are in a subdirectory | As strict: the search for copies then stays in the script's own directory |
+| `expected.tsv`: 12 expected failures now pass | Stricter. Each new expected failure is a new script, and has a line in the README |
+| Ports: both `TestCluster` classes, `InProcessCluster`, `ReproductionsTest`, `ClientPrograms`, `DirectoryServer`, `PostgresInstance`, `RpcNodeTest`, `CompilerWarmUpTest`, `StoreServerTest`, `S3ObjectStoreTest`, `test_analytics_clients.py`, `harness.py`, `_store_tools.py` and `_limits.py` | As strict: only [the choice of ports](bugs/minio-port-in-another-range.md) changed |
+| New cases and their fixtures: `AdoptedColumnsTest`, `CopyTest`, `DistinctCountTest`, `DroppedCopyTest`, `FileFunctionTest`, `IndexingPolicyTest`, `LaterErasuresTest`, `ManifestPrefetchTest`, `PurgeProofTest`, `ReaderDefectsTest`, `RevokedPublicationTest`, `SessionTest`, `SlowPredicateTest`, `SourceReadTest`, `VersionedStorePurgeTest` and `_full_store.py`. Six fixed scripts have new docstrings | No assertion changed |
+
 ## Reproductions with default table options
 
 The 21 fixed scripts that set `auto_compaction = false` were run once with that option on, and 18 passed. The other three ended in their own code:

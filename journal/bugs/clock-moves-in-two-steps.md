@@ -21,7 +21,7 @@ The committer also logs the clock's return, which bounds the period whose commit
 If a clock returns in several steps, each over a day shorter than its error, the times that they skip are refused too. A stop that offsets an expired correction passes for a return, so the retained times before it are refused.
 
 **Left, since no rule can settle it.** A time that only the wrong clock has shown selects the version that it dated so. The log of "ahead, corrected, stopped" equals that of "right, behind, right again", where that version is the
-right one. To refuse both would end time travel to all history before any brief error. `clock_ahead_then_stop.py` is expected to fail.
+right one. To refuse both would end time travel to all history before any brief error. `clock_ahead_then_stop.py` showed that, and passes since [running time](../running-time.md).
 The stop may be up to a day shorter than the error, since a clock need not return exactly.
 
 **Left, from reading the code.** Expired times can still take the oldest retained version if its clock was behind and no listed step offsets that: the clock returned in several steps [of at most 27 hours](clock-short-steps.md).

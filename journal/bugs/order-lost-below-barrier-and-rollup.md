@@ -9,4 +9,4 @@
 
 **Cost.** The sort keys travel with those rows. Not measured.
 
-**Tests.** The last two cases of `implicit-order.sql`, which PostgreSQL confirms.
+**Tests.** The cases of a correlated subquery and of grouping sets in `implicit-order.sql`, which PostgreSQL confirms.

@@ -30,4 +30,4 @@ A table that shares no name with the erased one, such as a restored copy of its 
 
 **Cost.** More dropped tables lose their history at an ERASE, including one that the second row above links to a predecessor by mistake. Each distinct name of the chain takes one scan of the former names (not measured).
 
-**Test.** `PredecessorTablesTest`. `predecessor_names_are_ambiguous.py` is expected to fail in each of these cases but the expired chain.
+**Test.** `PredecessorTablesTest`. `predecessor_names_are_ambiguous.py` showed each of these cases but the expired chain, and passes since [a later fix](dropped-copy-outlives-purge.md).

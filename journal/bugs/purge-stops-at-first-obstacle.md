@@ -15,4 +15,4 @@ so an outage does not cost a timeout for each group.
 
 **Cost.** Each retry of a purge whose deletion is refused now empties the caches and `system.queries`, as it did for a silent node. Retries back off to 10 minutes.
 
-**Test.** `ObstructedPurgeTest`. The case `damaged` of `predecessor_names_are_ambiguous.py` shows the bounds in the log, and is expected to fail.
+**Test.** `ObstructedPurgeTest`. The case `damaged` of `predecessor_names_are_ambiguous.py` showed the bounds in the log. That script now passes.

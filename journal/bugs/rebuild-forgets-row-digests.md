@@ -16,4 +16,4 @@
 
 **Left.** A rebuild without `LIKE` records no ids, so its markers match only if it keeps the field ids of the adopting table. Otherwise only [the live rows](partial-compaction-doubles-rows.md) show a rewrite.
 
-**Test.** `RewrittenFilesTest.rewrittenFileRevivesNoRowAfterRebuild` and `renameInLikeCopyKeepsRowDigests`.
+**Test.** `RewrittenFilesTest.rewrittenFileRevivesNoRowAfterRebuild` and `renameInLikeCopyKeepsRowDigests`. `add_files_misses_rewrite_after_reordering.py` is expected to fail.

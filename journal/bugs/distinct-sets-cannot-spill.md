@@ -8,4 +8,5 @@
 - **Cost:** a second scan for the queries above that limit. The coordinator's heap stands for the workers', and a set that is underestimated eightfold can still fail.
 - **Grouping sets,** which a later model-run test found, failed too. Their keys have no estimates, so such a query seemed to have too many groups for these plans. Its total is one group in any case.
   The columns that all sets share now have estimates, and the counts are grouped by their argument first if the sets by the shared keys exceed the limit. Estimates for the other keys were rejected, since they would change the plans of all such queries.
+  The first version used that limit for text too, whose size it underestimates. Text is now always grouped first, as without grouping sets.
 - **Tests:** `DistinctCountTest.spillsSetsThatRangesCannotDivide` and `spillsSetsOfGroupingSets`, `rollup_distinct_count_does_not_spill.py`, `BucketSliceTest.dividesSetsThatExceedTheUsersMemory`.

@@ -158,3 +158,6 @@ SELECT array_agg(n) = ARRAY(SELECT generate_series(1, 200000)), count(DISTINCT (
 SELECT * FROM (SELECT g, lag(g) OVER () FROM generate_series(1, 400000) g) s LIMIT 2 OFFSET 70000; -- rows: 70001|70000 70002|70001
 SELECT count(*) FROM (SELECT g, previous, row_number() OVER () AS n FROM (SELECT g, lag(g) OVER () AS previous FROM generate_series(1, 400000) g) s) r WHERE n <> g AND previous > 0; -- rows: 0
 SELECT ARRAY(SELECT g + count(*) OVER () FROM generate_series(1, 400000) g) = ARRAY(SELECT generate_series(400001::bigint, 800000)); -- rows: t
+
+-- Wharf-only case: a window without ORDER BY sees its input's order beside a sorted window
+SELECT id, rank() OVER (ORDER BY -id), row_number() OVER (), lag(id) OVER (PARTITION BY id % 2) FROM generate_series(1, 3) id ORDER BY id; -- rows: 1|3|1|NULL 2|2|2|NULL 3|1|3|1

@@ -11,6 +11,7 @@ import io.wharf.sql.plan.Variable;
 import io.wharf.sql.plan.WindowCall;
 import io.wharf.sql.plan.WindowCall.BoundKind;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -56,7 +57,11 @@ record BoundWindowCall(
       UnaryOperator<Expression> rewriter,
       BindState state) {
     Map<Partitioning, List<BoundWindowCall>> groups = new LinkedHashMap<>();
-    for (BoundWindowCall call : calls.keySet()) {
+    // A window with ORDER BY loses the input's order, which those without one must see.
+    for (BoundWindowCall call :
+        calls.keySet().stream()
+            .sorted(Comparator.comparing(call -> !call.observesInputOrder()))
+            .toList()) {
       groups.computeIfAbsent(call.partitioning, _ -> new ArrayList<>()).add(call);
     }
     PlanNode plan = input;
@@ -80,6 +85,13 @@ record BoundWindowCall(
               /* rankLimit= */ 0);
     }
     return plan;
+  }
+
+  private boolean observesInputOrder() {
+    return partitioning.ordering.isEmpty()
+        && (!(target instanceof Aggregated(var aggregate))
+            || unit == WindowCall.Unit.ROWS
+            || aggregate.function().isOrderSensitive());
   }
 
   List<Expression> listInputs() {

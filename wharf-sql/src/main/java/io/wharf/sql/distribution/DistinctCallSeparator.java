@@ -6,6 +6,7 @@ import static io.wharf.sql.collection.Lists.mapAll;
 import io.wharf.sql.function.AggregateFunction;
 import io.wharf.sql.optimizer.CardinalityEstimator;
 import io.wharf.sql.optimizer.OptimizerContext;
+import io.wharf.sql.optimizer.OrderedPlan;
 import io.wharf.sql.optimizer.Plans;
 import io.wharf.sql.optimizer.Reaggregation;
 import io.wharf.sql.plan.AggregateCall;
@@ -49,7 +50,6 @@ final class DistinctCallSeparator {
       OptimizerContext context,
       DynamicFilterPlanner dynamicFilters) {
     if (aggregate.calls().stream().noneMatch(call -> needsGrouping(call) || call.isDistinctCount())
-        || readsInputInOrder(aggregate)
         || !FastPath.SEPARATE_DISTINCT_CALLS.admits(
             context.getEstimator().estimateRowCount(aggregate.input()))) {
       return null;
@@ -57,8 +57,11 @@ final class DistinctCallSeparator {
     List<AggregateCall> groupedCalls =
         DistinctSplitter.hasFewGroups(aggregate, context.getEstimator())
             ? listGroupedCalls(aggregate, hasOversizedSets)
-            : listCallsOfOversizedTotals(aggregate, maxSetBytes, context.getEstimator());
-    if (groupedCalls.isEmpty()) {
+            : listGroupedCallsOfTotals(aggregate, maxSetBytes, context.getEstimator());
+    // A shared input loses its order. Only sort keys can restore it.
+    boolean observesOrder =
+        aggregate.calls().stream().anyMatch(DistinctCallSeparator::observesArrival);
+    if (groupedCalls.isEmpty() || (observesOrder && isStreamedInOrder(aggregate.input()))) {
       return null;
     }
     FastPath.SEPARATE_DISTINCT_CALLS.recordUse();
@@ -77,17 +80,22 @@ final class DistinctCallSeparator {
         && PlanNodes.containsMatch(aggregate.input(), PlanNode.Join.class::isInstance)) {
       return aggregateInOnePass(aggregate, groupedCalls, context);
     }
+    OrderedPlan source =
+        observesOrder
+            ? OrderedPlan.deferSort(aggregate.input())
+            : new OrderedPlan(aggregate.input(), List.of());
     // A copy of a scan would get no dynamic filter, and widen the read set.
     PlanNode input =
-        dynamicFilters.filtersAnyScan(aggregate.input())
-            ? context.share(aggregate.input())
-            : context.makeRepeatable(aggregate.input());
+        dynamicFilters.filtersAnyScan(source.plan())
+            ? context.share(source.plan())
+            : context.makeRepeatable(source.plan());
     List<PlanNode> branches = new ArrayList<>();
     callsByInputs.forEach(
         (groupedInputs, calls) -> {
+          PlanNode rows = groupedInputs.isEmpty() ? source.restoreOrder(input) : input;
           PlanNode branch =
               padWithNulls(
-                  aggregateCalls(input, aggregate.keys(), groupedInputs, calls),
+                  aggregateCalls(rows, aggregate.keys(), groupedInputs, calls),
                   aggregate.outputs());
           branches.add(context.copyPlan(branch));
         });
@@ -110,18 +118,20 @@ final class DistinctCallSeparator {
         new PlanNode.UnionAll(branches, columns), aggregate.keys(), results, Step.SINGLE);
   }
 
-  /**
-   * Returns whether a call may rely on the order in which rows arrive, which sharing would lose.
-   */
-  private static boolean readsInputInOrder(Aggregate aggregate) {
-    return aggregate.calls().stream()
-            .anyMatch(call -> call.function().isOrderSensitive() && call.ordering().isEmpty())
-        && PlanNodes.containsMatch(
-            aggregate.input(),
-            node ->
-                node instanceof PlanNode.Sort
-                    || node instanceof PlanNode.Series
-                    || node instanceof PlanNode.Values);
+  /** Returns whether {@code call} sees its rows in the order of their arrival. */
+  private static boolean observesArrival(AggregateCall call) {
+    return call.function().isOrderSensitive() && call.ordering().isEmpty() && !call.distinct();
+  }
+
+  /** Returns whether one thread streams the rows of {@code node} from a series or from VALUES. */
+  private static boolean isStreamedInOrder(PlanNode node) {
+    if (node instanceof Project
+        || node instanceof PlanNode.Filter
+        || node instanceof PlanNode.Limit
+        || node instanceof PlanNode.Window) {
+      return isStreamedInOrder(PlanNodes.getChildren(node).getFirst());
+    }
+    return node instanceof PlanNode.Series || node instanceof PlanNode.Values;
   }
 
   /** Computes the other calls for each value of the only DISTINCT argument, and combines those. */
@@ -166,10 +176,10 @@ final class DistinctCallSeparator {
   }
 
   /**
-   * Grouping sets may have many groups, and yet a total whose values exceed {@code maxSetBytes}.
-   * Only the keys that all sets share have estimates, and only those divide every total.
+   * Grouping sets may have many groups, and yet a total with all values. Only the keys that all
+   * sets share have estimates, and only those divide every total.
    */
-  private static List<AggregateCall> listCallsOfOversizedTotals(
+  private static List<AggregateCall> listGroupedCallsOfTotals(
       Aggregate aggregate, long maxSetBytes, CardinalityEstimator estimator) {
     if (!isExpanded(aggregate.input())) {
       return List.of();
@@ -179,18 +189,21 @@ final class DistinctCallSeparator {
             .filter(key -> Double.isFinite(estimator.multiplyDistinctCounts(List.of(key))))
             .toList();
     Aggregate totals = new Aggregate(aggregate.input(), sharedKeys, aggregate.calls(), Step.SINGLE);
-    return DistinctSplitter.hasFewGroups(totals, estimator)
-            && DistinctSplitter.estimateSetBytes(totals, estimator) > maxSetBytes
-        ? aggregate.calls().stream()
-            .filter(call -> needsGrouping(call) || call.isDistinctCount())
-            .toList()
-        : List.of();
+    if (!DistinctSplitter.hasFewGroups(totals, estimator)) {
+      return List.of();
+    }
+    boolean isOversized = DistinctSplitter.estimateSetBytes(totals, estimator) > maxSetBytes;
+    return aggregate.calls().stream()
+        .filter(call -> needsGrouping(call) || (isOversized && call.isDistinctCount()))
+        .toList();
   }
 
   /** An empty grouping set adds a union with one row of NULLs. */
   private static boolean isExpanded(PlanNode node) {
     return node instanceof PlanNode.Expand
-        || ((node instanceof Project || node instanceof PlanNode.UnionAll)
+        || ((node instanceof Project
+                || node instanceof PlanNode.Sort
+                || node instanceof PlanNode.UnionAll)
             && isExpanded(PlanNodes.getChildren(node).getFirst()));
   }
 

@@ -42,7 +42,7 @@ final class OrderEnforcer {
           when observesOrder(aggregate)
               && !arrivesInOrder(aggregate.input(), aggregate.keys().isEmpty()) -> {
         // A sort can spill, unlike the keys in the state of a group.
-        if (aggregate.keys().isEmpty()) {
+        if (aggregate.keys().isEmpty() || expandsSortedRows(aggregate.input())) {
           yield PlanNodes.mapChildren(aggregate, input -> sortRows(input, true));
         }
         OrderedPlan input = OrderKeys.derive(aggregate.input(), true, context);
@@ -132,6 +132,12 @@ final class OrderEnforcer {
   /** The later passes keep the order of a Sort, through {@link OrderedPlan#exposeKeys}. */
   private static boolean isSorted(PlanNode node) {
     return !OrderedPlan.exposeKeys(node).keys().isEmpty();
+  }
+
+  /** Returns whether {@code node} is the input of grouping sets over a sorted subquery. */
+  private static boolean expandsSortedRows(PlanNode node) {
+    PlanNode rows = node instanceof PlanNode.UnionAll union ? union.inputs().getFirst() : node;
+    return rows instanceof PlanNode.Expand expand && isSorted(expand.input());
   }
 
   /** A window with another call than {@code row_number} emits many rows from several threads. */

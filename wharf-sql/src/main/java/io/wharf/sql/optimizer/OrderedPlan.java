@@ -59,7 +59,7 @@ public record OrderedPlan(PlanNode plan, List<SortKey> keys) {
   }
 
   /** Sorts {@code rows}, which has the keys. {@link LimitPushdown} removes an unobserved sort. */
-  PlanNode restoreOrder(PlanNode rows) {
+  public PlanNode restoreOrder(PlanNode rows) {
     return keys.isEmpty() ? rows : new PlanNode.Sort(rows, keys);
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A distinct count that is large enough to be split by ranges of its argument. */
 class DistinctCountTest extends InProcessClusterTest {
@@ -69,6 +70,50 @@ class DistinctCountTest extends InProcessClusterTest {
             limited.query(
                 "SELECT count(*), max(n) FROM (SELECT count(DISTINCT x) AS n FROM s GROUP BY CUBE (amount, x % 1000)) q"))
         .isEqualTo("2101 1500000");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "s WHERE amount >= (SELECT amount FROM s ORDER BY amount LIMIT 1)",
+        "s JOIN generate_series(0, 99) amounts(amount) USING (amount)",
+        "(SELECT * FROM s ORDER BY x DESC) sorted"
+      })
+  void spillsSetsBesideCallThatObservesOrder(String input) {
+    SqlClient limited = createTableAndLimitedUser();
+
+    assertThat(
+            limited.query(
+                "SELECT count(DISTINCT x::text), array_agg(x) FILTER (WHERE x = 100003) FROM "
+                    + input))
+        .isEqualTo("1500000 {100003}");
+  }
+
+  @Test
+  void keepsNoSortKeysInStatesOfGroupingSets() {
+    first.execute(
+        "CREATE TABLE scans AS SELECT id, id % 2 AS hub FROM generate_series(1, 100000) id");
+    String query =
+        """
+        SELECT left(string_agg(id::text, '>'), 17), count(DISTINCT (id % 100)::text)
+        FROM (SELECT * FROM scans ORDER BY id DESC LIMIT 99999) s GROUP BY ROLLUP (hub) ORDER BY hub
+        """;
+
+    assertThat(first.query("EXPLAIN " + query))
+        .doesNotContainPattern("(?i)string_agg\\([^)]*ORDER BY");
+    assertThat(first.query(query))
+        .isEqualTo("100000>99998>9999 50, 99999>99997>99995 50, 100000>99999>9999 100");
+  }
+
+  @Test
+  void groupsTextUnderGroupingSetsWhateverItsEstimatedSize() {
+    first.execute(
+        "CREATE TABLE visits AS SELECT 'v' || i % 1000 AS visitor, i % 2 AS hub FROM generate_series(1, 100000) i");
+    String query =
+        "SELECT count(DISTINCT visitor), count(*) FROM visits GROUP BY ROLLUP (hub) ORDER BY 1";
+
+    assertThat(first.query("EXPLAIN " + query)).doesNotContainIgnoringCase("count(DISTINCT");
+    assertThat(first.query(query)).isEqualTo("500 50000, 500 50000, 1000 100000");
   }
 
   private SqlClient createTableAndLimitedUser() {

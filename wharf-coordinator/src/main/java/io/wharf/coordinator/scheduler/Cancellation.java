@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 /** Ends one statement at a client's request or at its timeout. Waits poll it. Thread-safe. */
 public final class Cancellation {
 
-  private final long timeoutNanos;
   private final Runnable parentCheck;
+  private volatile long timeoutNanos;
   private volatile long startNanos = System.nanoTime();
 
   /** A role's limit, which unlike the timeout counts all of a cursor's fetches together. */
@@ -32,12 +32,12 @@ public final class Cancellation {
   /** Creates a cancellation that also fires when {@code parentCheck} throws. */
   public Cancellation(Duration timeout, Runnable parentCheck) {
     this.parentCheck = parentCheck;
-    this.timeoutNanos = timeout.isZero() ? Long.MAX_VALUE : timeout.toNanos();
+    this.timeoutNanos = toLimitNanos(timeout);
   }
 
   /** Also ends the statement once it has run for {@code limit}, unless that is zero. */
   public Cancellation limitRunTime(Duration limit) {
-    maxRunNanos = limit.isZero() ? Long.MAX_VALUE : limit.toNanos();
+    maxRunNanos = toLimitNanos(limit);
     return this;
   }
 
@@ -48,9 +48,14 @@ public final class Cancellation {
     startNanos = nowNanos;
   }
 
-  /** Makes the timeout count from now. */
-  public void restartTimeout() {
+  /** Makes {@code timeout} count from now, unless that is zero. */
+  public void restartTimeout(Duration timeout) {
     startNanos = System.nanoTime();
+    timeoutNanos = toLimitNanos(timeout);
+  }
+
+  private static long toLimitNanos(Duration limit) {
+    return limit.isZero() ? Long.MAX_VALUE : limit.toNanos();
   }
 
   public void request() {

@@ -179,7 +179,7 @@ public final class StatementLifecycle {
               })
           .onResume(
               () -> {
-                own.restartTimeout();
+                own.restartTimeout(session.getSettings().statementTimeout);
                 cancellation = own;
               });
     } catch (RuntimeException e) {

@@ -204,6 +204,16 @@ class SessionTest extends InProcessClusterTest {
     }
   }
 
+  @Test
+  void fetchHasTimeoutThatIsSetAfterItsDeclaration() {
+    first.execute(
+        "BEGIN",
+        "DECLARE long_series CURSOR FOR SELECT md5(n::text) FROM generate_series(1, 50000000) n");
+
+    assertThat(first.tryExecute("SET LOCAL statement_timeout = 100; MOVE ALL long_series"))
+        .isEqualTo("57014");
+  }
+
   /** The second OID is out of range, which only its binary encoding notices. */
   @Test
   void cursorFailsAfterFetchThatCouldNotSendItsRows() throws SQLException {

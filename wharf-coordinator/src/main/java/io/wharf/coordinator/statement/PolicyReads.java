@@ -45,7 +45,8 @@ final class PolicyReads {
   @Nullable TableRead tryAddPolicies(PlanNode.Scan scan) {
     PolicyFilter policies = scope.catalog().getLookups().findPolicyFilter(scan);
     List<ScanRead> evaluationReads = new ArrayList<>();
-    DistributedPlan plan = policies == null ? null : tryPlanAdmittedRows(policies, evaluationReads);
+    DistributedPlan plan =
+        policies == null ? null : tryPlanAdmittedRows(policies, scan.filter(), evaluationReads);
     if (plan == null
         || plan.fragments().stream()
             .anyMatch(
@@ -77,10 +78,11 @@ final class PolicyReads {
 
   /** The statement itself need not have evaluated a subquery, so its failure is no error. */
   private @Nullable DistributedPlan tryPlanAdmittedRows(
-      PolicyFilter policies, List<ScanRead> evaluationReads) {
+      PolicyFilter policies, Expression rowFilter, List<ScanRead> evaluationReads) {
     try {
       LogicalStatement.Query query =
-          policies.tryResolveSubqueries(subquery -> evaluateQuery(subquery, evaluationReads));
+          policies.tryResolveSubqueries(
+              rowFilter, subquery -> evaluateQuery(subquery, evaluationReads));
       return query == null ? null : scope.plan(query);
     } catch (WharfException e) {
       if (e.getSqlState().isExpressionFailure()

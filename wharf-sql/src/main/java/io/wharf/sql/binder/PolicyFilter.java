@@ -6,6 +6,7 @@ import io.wharf.sql.collection.Lists;
 import io.wharf.sql.optimizer.ExpressionAnalysis;
 import io.wharf.sql.optimizer.PlanVariables;
 import io.wharf.sql.optimizer.Plans;
+import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expression.Subquery;
 import io.wharf.sql.plan.Expressions;
@@ -34,19 +35,21 @@ public record PolicyFilter(PlanNode.Scan scan, Expression condition, int nextVar
     if (!(rows instanceof PlanNode.Scan scan)) {
       return null;
     }
-    Expression decorrelated = decorrelateExists(condition, scan.outputs());
-    return dependsOnlyOn(decorrelated, scan.outputs())
-        ? new PolicyFilter(scan, decorrelated, state.getNextVariableId())
+    return dependsOnlyOn(
+            decorrelateExists(condition, scan.outputs(), Expression.TRUE), scan.outputs())
+        ? new PolicyFilter(scan, condition, state.getNextVariableId())
         : null;
   }
 
   /**
    * Turns each EXISTS whose WHERE clause uses {@code row} into an ANY, whose test has those
-   * conjuncts. Other uses of {@code row} stay in the subquery's plan.
+   * conjuncts. Other uses of {@code row} stay in the subquery's plan. The result is equivalent for
+   * the rows that meet {@code rowFilter}.
    */
-  private static Expression decorrelateExists(Expression expression, List<Variable> row) {
+  private static Expression decorrelateExists(
+      Expression expression, List<Variable> row, Expression rowFilter) {
     if (!(expression instanceof Subquery subquery)) {
-      return Expressions.mapChildren(expression, child -> decorrelateExists(child, row));
+      return Expressions.mapChildren(expression, child -> decorrelateExists(child, row, rowFilter));
     }
     PlanNode plan =
         subquery.plan() instanceof PlanNode.Project project ? project.input() : subquery.plan();
@@ -69,6 +72,7 @@ public record PolicyFilter(PlanNode.Scan scan, Expression condition, int nextVar
     if (correlated.isEmpty() || !columns.stream().allMatch(column -> isScanned(column, input))) {
       return subquery;
     }
+    correlated.forEach(conjunct -> uncorrelated.addAll(inferFilters(conjunct, columns, rowFilter)));
     PlanNode candidates =
         Plans.selectColumns(
             new PlanNode.Filter(input, Expressions.combineConjuncts(uncorrelated)), columns);
@@ -78,6 +82,33 @@ public record PolicyFilter(PlanNode.Scan scan, Expression condition, int nextVar
             new Subquery(Expression.SubqueryKind.ANY, candidates, test, Type.BOOLEAN),
             Expression.FALSE),
         Type.BOOLEAN);
+  }
+
+  /**
+   * If {@code correlation} equates one of {@code columns} with a column of the row, returns the
+   * comparisons with constants that {@code rowFilter} has for the latter, applied to the former.
+   */
+  private static List<Expression> inferFilters(
+      Expression correlation, List<Variable> columns, Expression rowFilter) {
+    if (!(correlation instanceof Expression.Comparison(var operator, Variable left, Variable right))
+        || operator != ComparisonOperator.EQUAL
+        || !left.type().equals(right.type())
+        || columns.contains(left) == columns.contains(right)) {
+      return List.of();
+    }
+    Variable inner = columns.contains(left) ? left : right;
+    Variable outer = columns.contains(left) ? right : left;
+    return Expressions.splitConjuncts(rowFilter).stream()
+        .filter(
+            conjunct ->
+                !Expressions.containsMatch(
+                    conjunct,
+                    part ->
+                        !(part.equals(outer)
+                            || part instanceof Expression.Constant
+                            || part instanceof Expression.Condition)))
+        .map(conjunct -> ExpressionAnalysis.substitute(conjunct, Map.of(outer, inner)))
+        .toList();
   }
 
   private static boolean isScanned(Variable column, PlanNode plan) {
@@ -110,11 +141,13 @@ public record PolicyFilter(PlanNode.Scan scan, Expression condition, int nextVar
    * Returns the query of the admitted rows, without a subquery. Returns null if one of those has
    * too many rows.
    *
+   * @param rowFilter the statement's filter of the scan. The result is exact only for its rows
    * @param evaluator returns the rows of a query in the statement's snapshot
    */
   public LogicalStatement.@Nullable Query tryResolveSubqueries(
-      Function<LogicalStatement.Query, List<List<Value>>> evaluator) {
-    Expression resolved = resolveSubqueries(condition, evaluator);
+      Expression rowFilter, Function<LogicalStatement.Query, List<List<Value>>> evaluator) {
+    Expression resolved =
+        resolveSubqueries(decorrelateExists(condition, scan.outputs(), rowFilter), evaluator);
     return Expressions.containsMatch(resolved, Subquery.class::isInstance)
         ? null
         : createQuery(new PlanNode.Filter(scan, resolved));

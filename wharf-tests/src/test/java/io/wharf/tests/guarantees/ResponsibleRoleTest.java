@@ -406,6 +406,32 @@ class ResponsibleRoleTest extends InProcessClusterTest {
     assertThat(user.tryExecute("COMMIT")).isEqualTo(sqlState);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          EXISTS | UPDATE parents SET is_open = false WHERE id = 6 | 00000
+          EXISTS | INSERT INTO parents VALUES (2000, true); INSERT INTO t VALUES ('new', 6), ('new', 2) | 00000
+          EXISTS | UPDATE parents SET is_open = false WHERE id = 1 | 40001
+          EXISTS | UPDATE parents SET is_open = true WHERE id = 2 | 40001
+          EXISTS | INSERT INTO t VALUES ('new', 1) | 40001
+          NOT EXISTS | INSERT INTO t VALUES ('new', 1), ('new', 3), ('new', 2000) | 00000
+          NOT EXISTS | INSERT INTO t VALUES ('new', 2) | 40001
+          NOT EXISTS | DELETE FROM parents WHERE id = 1 | 40001
+          """)
+  void conditionOnCorrelatedColumnNarrowsConflictsInBothTables(
+      String operator, String change, String sqlState) {
+    run("CREATE TABLE parents AS SELECT id, id <> 2 AS is_open FROM generate_series(1, 1000) id");
+    run("GRANT SELECT ON parents TO :user");
+    createPolicy(operator + " (SELECT FROM parents WHERE id = v AND is_open)");
+    user.execute("BEGIN");
+    assertThat(user.execute("DELETE FROM t WHERE v IN (1, 2)")).isOne();
+    run(change);
+    assertThat(user.tryExecute("COMMIT")).isEqualTo(sqlState);
+  }
+
   @Test
   void writeUnderLargeCorrelatedPolicyConflictsWithRowBeyondTheEvaluatedOnes() {
     run("CREATE TABLE listed AS SELECT n FROM generate_series(1, 1000) n");

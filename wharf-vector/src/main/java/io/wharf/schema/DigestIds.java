@@ -1,9 +1,12 @@
 package io.wharf.schema;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
 
 /**
  * The ids under which the row digests of adopted files hash their columns.
@@ -51,6 +54,24 @@ public final class DigestIds {
   }
 
   /**
+   * Returns the property that gives the new {@code field} the inherited id of its name. There is
+   * none if another field has that id, because swapped values would then have equal digests.
+   */
+  public Map<String, String> describeAddedId(Field field) {
+    Map<String, Integer> idsIgnoringCase = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    idsIgnoringCase.putAll(idsByName);
+    Integer id = idsByName.getOrDefault(field.name(), idsIgnoringCase.get(field.name()));
+    if (id == null
+        || Stream.concat(
+                table.fields().stream().map(Field::id),
+                NameMapping.getFieldIdsByName(table).values().stream())
+            .anyMatch(fieldId -> id.equals(idsByField.get(String.valueOf(fieldId))))) {
+      return Map.of();
+    }
+    return Map.of(FIELD_PREFIX + field.id(), id.toString());
+  }
+
+  /**
    * Returns the properties of a LIKE copy of the table, which are none unless it needs them.
    *
    * @param copyIdFinder returns the id that a field has in the copy
@@ -62,8 +83,17 @@ public final class DigestIds {
       return properties;
     }
     idsByName.forEach((name, id) -> properties.put(NAME_PREFIX + name, id.toString()));
+    Set<Integer> replacedFieldIds = new HashSet<>();
     for (Field field : table.fields()) {
-      String id = String.valueOf(getDigestId(field.name(), field.id()));
+      // If files have this name only for a dropped field, the copy hashes the column as that field.
+      int mappedId = fieldIdsByName.getOrDefault(field.name(), NameMapping.NO_FIELD);
+      boolean replacesDroppedField =
+          mappedId != NameMapping.NO_FIELD
+              && !table.hasField(mappedId)
+              && !fieldIdsByName.containsValue(field.id())
+              && replacedFieldIds.add(mappedId);
+      String id =
+          String.valueOf(getDigestId(field.name(), replacesDroppedField ? mappedId : field.id()));
       properties.put(NAME_PREFIX + field.name(), id);
       properties.put(FIELD_PREFIX + copyIdFinder.applyAsInt(field), id);
     }

@@ -113,7 +113,19 @@ public final class FileAdopter {
     return positionDeletes;
   }
 
+  /** An invalid value in a column that the table never had only keeps it out of the digest. */
   private Optional<AdoptedFile> adoptFile(SourceFile source) {
+    try {
+      return adoptFile(source, /* hashesInheritedColumns= */ true);
+    } catch (WharfException e) {
+      if (!e.getSqlState().isDataException() || digestIds.getInheritedNames().isEmpty()) {
+        throw e;
+      }
+      return adoptFile(source, /* hashesInheritedColumns= */ false);
+    }
+  }
+
+  private Optional<AdoptedFile> adoptFile(SourceFile source, boolean hashesInheritedColumns) {
     try {
       RangeReader input = openFile(source.file());
       ParquetFooter footer = ParquetFooter.read(input);
@@ -129,7 +141,7 @@ public final class FileAdopter {
       FooterChecker checker = new FooterChecker(table, source, footer, fieldIds);
       List<ParquetColumn> columns = new ArrayList<>(checker.listAdoptedColumns());
       if (entry == null) {
-        columns.addAll(listDroppedColumns(footer, fieldIds));
+        columns.addAll(listDroppedColumns(footer, fieldIds, hashesInheritedColumns));
       }
       Map<ParquetColumn, BatchCheck> checks =
           entry == null
@@ -180,12 +192,14 @@ public final class FileAdopter {
   /**
    * They are read too, because the cache decodes them, and DROP COLUMN must not change a digest.
    */
-  private List<ParquetColumn> listDroppedColumns(ParquetFooter footer, List<Integer> fieldIds) {
+  private List<ParquetColumn> listDroppedColumns(
+      ParquetFooter footer, List<Integer> fieldIds, boolean includesInherited) {
     return IntStream.range(0, fieldIds.size())
         .filter(
             index ->
                 fieldIds.get(index) == NameMapping.NO_FIELD
-                    ? isInheritedDroppedColumn(footer.getColumns().get(index).getName())
+                    ? includesInherited
+                        && isInheritedDroppedColumn(footer.getColumns().get(index).getName())
                     : !table.hasField(fieldIds.get(index)))
         .mapToObj(footer.getColumns()::get)
         .filter(ParquetColumn::isSupported)

@@ -127,6 +127,7 @@ final class TableDefinitionBuilder {
     fields.add(Field.create(lastFieldId + 1, columnName, type, nullable));
     lastFieldId += 1 + type.countDescendants();
     SelectBinder.checkColumnCount(fields.size());
+    properties.putAll(new DigestIds(build()).describeAddedId(fields.getLast()));
   }
 
   void dropColumn(String columnName) {

@@ -72,6 +72,9 @@ class RewrittenFilesTest extends ExternalFileTestBase {
         "ALTER TABLE t DROP COLUMN name; %1$s",
         "%1$s; ALTER TABLE t DROP COLUMN name",
         "ALTER TABLE t DROP COLUMN name; %1$s; ALTER TABLE t ADD COLUMN note text; %1$s",
+        "ALTER TABLE t DROP COLUMN name; %1$s; ALTER TABLE t ADD COLUMN name text",
+        "%1$s; ALTER TABLE t DROP COLUMN name; ALTER TABLE t ADD COLUMN name text; %1$s",
+        "ALTER TABLE t DROP COLUMN name; ALTER TABLE t ADD COLUMN name text; %1$s",
         "CREATE TABLE rebuilt AS TABLE t; %2$s"
       })
   void rewrittenFileRevivesNoRowAfterRebuild(String script) throws IOException {
@@ -129,6 +132,42 @@ class RewrittenFilesTest extends ExternalFileTestBase {
 
     assertThat(client.tryExecute(formatAddFiles(""))).isEqualTo("22003");
     assertThat(client.query(COUNTS)).isEqualTo("1 1");
+  }
+
+  @Test
+  void likeCopyIgnoresInvalidValueInColumnThatSourceDropped() throws IOException {
+    writeFile("a.parquet", "SELECT 1 AS id, DATE '2026-01-01' AS day");
+    client.execute(
+        "CREATE TABLE t (id int, day date, due date)",
+        formatAddFiles(""),
+        "ALTER TABLE t DROP COLUMN day",
+        "CREATE TABLE rebuilt (LIKE t); INSERT INTO rebuilt TABLE t",
+        "DROP TABLE t; ALTER TABLE rebuilt RENAME TO t");
+    writeFile("b.parquet", "SELECT 2 AS id, DATE 'infinity' AS day");
+    writeFile("c.parquet", "SELECT 3 AS id, DATE 'infinity' AS due");
+
+    client.execute(formatAddFiles("b.parquet"));
+
+    assertThat(client.tryExecute(formatAddFiles("c.parquet"))).isEqualTo("22003");
+    assertThat(client.query(COUNTS)).isEqualTo("2 2");
+  }
+
+  @Test
+  void addedColumnSharesNoDigestIdWithRenamedOne() throws IOException {
+    writeFile("a.parquet", "SELECT 1 AS id, 'a' AS name");
+    client.execute(
+        CREATE_TABLE,
+        formatAddFiles(""),
+        "CREATE TABLE rebuilt (LIKE t); INSERT INTO rebuilt TABLE t",
+        "DROP TABLE t; ALTER TABLE rebuilt RENAME TO t",
+        "ALTER TABLE t RENAME name TO label",
+        "ALTER TABLE t ADD COLUMN name text");
+    writeFile("b.parquet", "SELECT 2 AS id, 'x' AS label, 'y' AS name");
+    writeFile("c.parquet", "SELECT 2 AS id, 'y' AS label, 'x' AS name");
+
+    client.execute(formatAddFiles("b.parquet"), formatAddFiles("c.parquet"));
+
+    assertThat(client.query(COUNTS)).isEqualTo("3 2");
   }
 
   @Test

@@ -153,6 +153,7 @@ SELECT count(*), string_agg(hub, '>') FROM (SELECT * FROM scans WHERE hub = '' O
 CREATE TABLE scans AS SELECT id, 'hub' || id % 40 AS hub FROM generate_series(1, 300000) id;
 SELECT array_agg(id) = ARRAY(SELECT generate_series(300000, 100001, -1)), count(DISTINCT hub) FROM (SELECT * FROM scans ORDER BY id DESC LIMIT 200000) s; -- rows: t|40
 SELECT array_agg(n) = ARRAY(SELECT generate_series(1, 200000)), count(DISTINCT (random() < 2)::text) FROM generate_series(1, 200000) n; -- rows: t|1
+SELECT array_agg(n) = ARRAY(SELECT generate_series(1, 600000)), count(DISTINCT (n % 7)::text) FROM generate_series(1, 600000) n; -- rows: t|7
 
 -- case: a large window without ORDER BY keeps the order of a series
 SELECT * FROM (SELECT g, lag(g) OVER () FROM generate_series(1, 400000) g) s LIMIT 2 OFFSET 70000; -- rows: 70001|70000 70002|70001

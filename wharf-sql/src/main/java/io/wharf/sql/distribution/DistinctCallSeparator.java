@@ -61,7 +61,10 @@ final class DistinctCallSeparator {
     // A shared input loses its order. Only sort keys can restore it.
     boolean observesOrder =
         aggregate.calls().stream().anyMatch(DistinctCallSeparator::observesArrival);
-    if (groupedCalls.isEmpty() || (observesOrder && isStreamedInOrder(aggregate.input()))) {
+    if (groupedCalls.isEmpty()
+        || (observesOrder
+            && isStreamedInOrder(aggregate.input())
+            && !context.isCopyable(aggregate.input()))) {
       return null;
     }
     FastPath.SEPARATE_DISTINCT_CALLS.recordUse();

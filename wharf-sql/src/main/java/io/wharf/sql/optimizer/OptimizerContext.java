@@ -170,7 +170,7 @@ public final class OptimizerContext {
   /**
    * A copy of a joined target would get no dynamic filter, and put the whole table in the read set.
    */
-  boolean isCopyable(PlanNode plan) {
+  public boolean isCopyable(PlanNode plan) {
     boolean joinsTarget =
         targetScanId.isPresent()
             && Plans.containsScan(plan, targetScanId.getAsInt())

@@ -77,7 +77,8 @@ class DistinctCountTest extends InProcessClusterTest {
       strings = {
         "s WHERE amount >= (SELECT amount FROM s ORDER BY amount LIMIT 1)",
         "s JOIN generate_series(0, 99) amounts(amount) USING (amount)",
-        "(SELECT * FROM s ORDER BY x DESC) sorted"
+        "(SELECT * FROM s ORDER BY x DESC) sorted",
+        "(SELECT i * 100003 AS x FROM generate_series(1::bigint, 1500000) i) series"
       })
   void spillsSetsBesideCallThatObservesOrder(String input) {
     SqlClient limited = createTableAndLimitedUser();

@@ -319,10 +319,13 @@ class AutomaticViewTest extends ViewTestBase {
     AtomicBoolean isStoring = new AtomicBoolean();
     cluster.setInterceptor(
         call -> {
-          if (call.methodName().equals("list")
-              && call.objectName().equals("views/")
-              && !Thread.currentThread().getName().equals("view storage")
-              && !isStoring.getAndSet(true)) {
+          boolean listsChains =
+              call.methodName().equals("list") && call.objectName().equals("views/");
+          String threadName = Thread.currentThread().getName();
+          if (listsChains && threadName.startsWith("purge completion")) {
+            throw new IOException("a second completion would delete the chain after VACUUM");
+          }
+          if (listsChains && !threadName.equals("view storage") && !isStoring.getAndSet(true)) {
             cluster.storeViews();
             isStoring.set(false);
           }
@@ -331,11 +334,12 @@ class AutomaticViewTest extends ViewTestBase {
 
     client.execute("VACUUM events");
 
-    cluster.removeInterceptor();
+    isStoring.set(true);
     assertCounts(query, PARTITION_COUNT, 0);
     cluster.storeViews();
     assertThat(cluster.store.list("views/"))
         .anyMatch(object -> object.name().endsWith("-0.literal"));
+    cluster.removeInterceptor();
 
     client.execute("ERASE FROM events WHERE id IN (SELECT id FROM events WHERE kind = 'k1')");
     awaitDeltas();

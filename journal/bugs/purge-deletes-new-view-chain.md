@@ -6,4 +6,6 @@
 
 **Fix.** Such a chain also ends when a purge of its tables completes.
 
-**Test.** The same test, which now stores the view just before the deletion.
+**Left.** A second, overlapping completion can still delete the chain that followed the first one. That costs a scan after a restart, until the view gets its next base.
+
+**Test.** The same test, which now stores the view just before the deletion, and lets only its VACUUM complete the purge.

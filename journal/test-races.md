@@ -29,7 +29,7 @@ Starving the CPU found nothing. Every failure came from a background round.
 | `MaterializedViewTest.aPurgeLeavesNoErasedValueInASegment` | [A NULL key stored an erased value](bugs/null-key-keeps-erased-value.md) | The system |
 | `PurgeTest.purgeReplacesSpanningIndexBeforeItDropsIt` | [A purge left an output unindexed](bugs/purge-leaves-output-unindexed.md) | The system |
 | `AutomaticViewTest.aViewSurvivesAPurgeIfLiveRowsHaveItsConstants` | [A purge deleted a new chain](bugs/purge-deletes-new-view-chain.md) | The system and the test |
-| `FreedSlotsTest` | A restore took a running compaction of tombstones for a lost ERASE | The system: only unknown tombstones count |
+| `FreedSlotsTest` | [A restore took a compaction for a lost ERASE](bugs/restore-takes-compaction-for-lost-erase.md) | The system |
 | Two of `BackupTest` | [They assumed that no compaction runs](bugs/tests-race-compaction.md) | The tests |
 | `ObstructedPurgeTest.failedCollectionBlocksPurgeOnlyWithObjectOfDroppedTable` | Probably a background completion that preceded the expiry of the dropped table, which is a valid order | None |
 | `DroppedCopyTest.rewriteLeavesTimeForDroppedTablesOfOtherOwners` | Probably `purgeIfDue` skipped the table, because a background round had its job | None |

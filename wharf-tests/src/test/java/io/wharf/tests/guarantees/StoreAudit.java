@@ -21,8 +21,8 @@ final class StoreAudit {
   private StoreAudit() {}
 
   /**
-   * Expires all history, and asserts that exactly the reachable table objects remain, apart from
-   * those that background jobs write or replace meanwhile.
+   * Expires all history, and asserts that exactly the reachable table objects remain. Only those
+   * that background jobs write or replace meanwhile may need a further VACUUM.
    */
   static void assertCollectionLeavesReachableSet(SqlClient client, ObjectStore store)
       throws IOException {
@@ -42,17 +42,30 @@ final class StoreAudit {
     storedNames.removeAll(earlierReachableNames);
     storedNames.removeAll(reachableNames);
     assertThat(storedNames).as("unreachable objects that VACUUM has left").isEmpty();
+    Concurrency.waitUntil(
+        "exactly the reachable objects remain",
+        () -> {
+          boolean isExact = listStoredNames(store).equals(listReachableNames(log));
+          if (!isExact) {
+            client.execute("VACUUM RETAIN '0 seconds'");
+          }
+          return isExact;
+        });
   }
 
-  private static Set<String> listStoredNames(ObjectStore store) throws IOException {
+  private static Set<String> listStoredNames(ObjectStore store) {
     Set<String> names = new TreeSet<>();
-    store.list(ObjectNames.DATA_PREFIX).forEach(object -> names.add(object.name()));
+    try {
+      store.list(ObjectNames.DATA_PREFIX).forEach(object -> names.add(object.name()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
     return names;
   }
 
-  private static Set<String> listReachableNames(CommitLog log) throws IOException {
+  private static Set<String> listReachableNames(CommitLog log) {
     Set<String> names = new TreeSet<>();
-    log.readToTail().getTables().forEach(table -> ObjectReferences.visitTable(table, names::add));
+    readToTail(log).getTables().forEach(table -> ObjectReferences.visitTable(table, names::add));
     return names;
   }
 

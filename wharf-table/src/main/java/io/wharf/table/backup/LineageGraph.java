@@ -43,6 +43,9 @@ final class LineageGraph {
   /** The backup's names, and those that their tables were renamed to. */
   private final Set<Name> savedNames;
 
+  /** Those of {@link #savedNames} whose tables had rows in the backup, and still exist. */
+  private final Set<Name> persistentNames;
+
   /** The new names with rows of no recorded source. A client may have copied any table to them. */
   private final Set<Name> untracedNames;
 
@@ -77,6 +80,16 @@ final class LineageGraph {
               }
             });
     savedNames = findReachableNames(collectNames(saved), name -> streamTargets(name, Kind.RENAME));
+    persistentNames =
+        findReachableNames(
+            saved.getTables().stream()
+                .filter(table -> table.getLiveRowCount() > 0)
+                .map(TableState::getDefinition)
+                .filter(table -> newer.findTable(table.id()) != null)
+                .map(Name::of)
+                .filter(savedNames::contains)
+                .toList(),
+            name -> streamTargets(name, Kind.RENAME));
     List<Name> loadedNames =
         Stream.concat(liveNames.stream(), eventsByName.keySet().stream())
             .filter(
@@ -147,15 +160,15 @@ final class LineageGraph {
 
   /**
    * Returns whether a statement has filled a table under {@code filled} after {@code sequence}, and
-   * none with rows of {@code name}. Those that another table of the backup has received are its
-   * own.
+   * none with rows of {@code name}. Those that a table of {@link #persistentNames} has received
+   * are its own. Any other table may be the staging table of a rebuild.
    */
   boolean isFilledFromOthers(Name filled, long sequence, Name name) {
     return copySequencesByTarget.getOrDefault(filled, 0L) > sequence
         && !findReachableNames(
                 sourcesByName.getOrDefault(filled, List.of()),
                 source ->
-                    savedNames.contains(source) && !findLaterNames(name).contains(source)
+                    persistentNames.contains(source) && !findLaterNames(name).contains(source)
                         ? Stream.empty()
                         : sourcesByName.getOrDefault(source, List.of()).stream())
             .contains(name);

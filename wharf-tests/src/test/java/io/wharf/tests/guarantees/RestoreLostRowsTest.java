@@ -33,6 +33,10 @@ class RestoreLostRowsTest {
           + "DROP TABLE orders; ERASE FROM live WHERE customer = 42";
   private static final String FILL_FROM_LANDING =
       "CREATE TABLE landing AS TABLE orders; DROP TABLE orders; CREATE TABLE staged AS TABLE payments; ALTER TABLE staged RENAME TO orders; INSERT INTO orders TABLE landing";
+  private static final String RENAME_TO_ORDERS =
+      "ALTER TABLE orders RENAME TO loaded; ALTER TABLE loaded RENAME TO orders;";
+  private static final String REBUILD_THROUGH_STAGING =
+      "INSERT INTO staging SELECT * FROM orders WHERE customer <> 42; BEGIN; DROP TABLE orders; CREATE TABLE orders AS TABLE staging; COMMIT;";
   private static final String SWAP =
       "DROP TABLE orders; ALTER TABLE staged RENAME TO orders; COMMIT;";
   private static final String REBUILD =
@@ -103,6 +107,8 @@ class RestoreLostRowsTest {
             + LOAD
             + "DROP TABLE orders; CREATE TABLE orders (id bigint);"
             + ERASE,
+        RENAME_TO_ORDERS + "CREATE TABLE staging (LIKE orders)|" + LOAD + REBUILD_THROUGH_STAGING + ERASE,
+        RENAME_TO_ORDERS + "CREATE TABLE staging AS TABLE orders|DROP TABLE staging; CREATE TABLE staging (LIKE orders);" + LOAD + REBUILD_THROUGH_STAGING + ERASE,
         "ALTER TABLE orders RENAME TO landing; CREATE TABLE live AS TABLE landing; ALTER TABLE live RENAME TO orders; CREATE TABLE live (id bigint)|"
             + LOAD
             + "DROP TABLE orders;"

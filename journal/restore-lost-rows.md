@@ -21,7 +21,7 @@ A client that moves rows, or a join that finds their key by another value, gives
 - An erasure is traced if its table has had no load since the backup, every recorded source of its key leads back to the backup's table through no other table of the backup, and no other column or literal was compared with it. The existing test is then exact.
 - Renames before the backup are followed too, because a copy is recorded under the names of its time.
 - A member's own domain does not count, because its owner has declared the key.
-- A model is a table whose rebuilds read other tables, and not the table itself. A value that was written back to another table of the backup does not count. A table that a client filled under its own name is none, unless a rebuild had already taken that name. Models keep the column tests, and get a warning after any erasure.
+- A model is a table whose rebuilds read other tables, and not the table itself. A value that was written back to another table of the backup does not count, [if that table had rows and still exists](bugs/restore-takes-staged-rebuild-for-model.md). A table that a client filled under its own name is none, unless a rebuild had already taken that name. Models keep the column tests, and get a warning after any erasure.
 - Dates and timestamps are not compared, since a calendar or a time of loading changes them in each run.
 - A table that kept its id now gets the exact column test too, which finds rows that a DELETE moved to an archive.
 
@@ -35,5 +35,6 @@ Only the user can tell them apart, by giving both tables the same key in one era
 ## Costs
 
 - Once a table has had a load, all its writes count as loads. So in practice any dropped table with rows needs `--allow-unproven-erasures` after an erasure outside its domain. That includes [a merged staging table](bugs/restore-refuses-staging-table.md), if its target has ever had a load.
-- A seed or a generated table that was rebuilt without some of its values is refused likewise.
+- Tables that [shared a temporary name](bugs/restore-refuses-shared-rebuild-name.md) count as copied to each other.
+- A seed or [a generated table](bugs/restore-refuses-model-without-source.md) that was rebuilt without some of its values is refused likewise.
 - The comparison reads each column of a rebuilt table in both stores, and refuses one with over 256 MiB of distinct values. It compares columns, not rows, so it misses a lost row whose values all occur in other rows. Its time was not measured.

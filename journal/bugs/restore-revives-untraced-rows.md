@@ -26,5 +26,6 @@ The search for erased tables follows renames of any age, and a copy without reco
 Six of them now require the refusal, and the same rows with `--allow-unproven-erasures`. In the other three, the rebuild now keeps its values or is that of a model.
 
 **Left.** Untraced rows that a DELETE or a model's run removed. [No fix exists](../restore-lost-rows.md#why-the-rest-has-no-fix).
+A stored view also keeps the rows that a later REFRESH removed, until its next one. The restore only warns of it, and `restore_keeps_erased_rows_in_stored_view.py` is expected to fail.
 
 **Test.** `RestoreLostRowsTest`, `restore_misses_key_found_by_join.py` and `restore_misses_rows_that_client_moved.py`. `SequenceTest`'s generator of backups now also lets a client archive rows.

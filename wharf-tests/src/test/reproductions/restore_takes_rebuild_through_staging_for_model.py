@@ -6,7 +6,8 @@ from _restore import ROWS, revives_customer
 from harness import IS_CONTROL, expect_equal, run_case
 
 BEFORE = ["CREATE TABLE sales (buyer bigint) WITH (erase_key = 'buyer')", f"CREATE TABLE loaded AS SELECT * FROM {ROWS}",
-          "ALTER TABLE loaded RENAME TO orders", "CREATE TABLE staging (LIKE orders)", *([] if IS_CONTROL else ["INSERT INTO staging VALUES (7, 7)"])]
+          "INSERT INTO loaded VALUES (3, 3)", "ALTER TABLE loaded RENAME TO orders", "CREATE TABLE staging (LIKE orders)",
+          *([] if IS_CONTROL else ["INSERT INTO staging VALUES (7, 7)"])]
 AFTER = ["INSERT INTO sales VALUES (2)", "DELETE FROM staging", "INSERT INTO staging SELECT * FROM orders WHERE customer_id <> 2",
          "BEGIN", "DROP TABLE orders", "CREATE TABLE orders AS TABLE staging", "COMMIT", "ERASE FROM sales WHERE buyer = 2"]
 

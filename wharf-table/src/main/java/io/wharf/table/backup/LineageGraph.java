@@ -160,8 +160,8 @@ final class LineageGraph {
 
   /**
    * Returns whether a statement has filled a table under {@code filled} after {@code sequence}, and
-   * none with rows of {@code name}. Those that a table of {@link #persistentNames} has received
-   * are its own. Any other table may be the staging table of a rebuild.
+   * none with rows of {@code name}. Those that a table of {@link #persistentNames} has received are
+   * its own. Any other table may be the staging table of a rebuild.
    */
   boolean isFilledFromOthers(Name filled, long sequence, Name name) {
     return copySequencesByTarget.getOrDefault(filled, 0L) > sequence

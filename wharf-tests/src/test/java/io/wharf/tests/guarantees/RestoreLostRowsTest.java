@@ -107,8 +107,16 @@ class RestoreLostRowsTest {
             + LOAD
             + "DROP TABLE orders; CREATE TABLE orders (id bigint);"
             + ERASE,
-        RENAME_TO_ORDERS + "CREATE TABLE staging (LIKE orders)|" + LOAD + REBUILD_THROUGH_STAGING + ERASE,
-        RENAME_TO_ORDERS + "CREATE TABLE staging AS TABLE orders|DROP TABLE staging; CREATE TABLE staging (LIKE orders);" + LOAD + REBUILD_THROUGH_STAGING + ERASE,
+        RENAME_TO_ORDERS
+            + "CREATE TABLE staging (LIKE orders)|"
+            + LOAD
+            + REBUILD_THROUGH_STAGING
+            + ERASE,
+        RENAME_TO_ORDERS
+            + "CREATE TABLE staging AS TABLE orders|DROP TABLE staging; CREATE TABLE staging (LIKE orders);"
+            + LOAD
+            + REBUILD_THROUGH_STAGING
+            + ERASE,
         "ALTER TABLE orders RENAME TO landing; CREATE TABLE live AS TABLE landing; ALTER TABLE live RENAME TO orders; CREATE TABLE live (id bigint)|"
             + LOAD
             + "DROP TABLE orders;"

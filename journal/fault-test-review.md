@@ -215,12 +215,12 @@ These earlier changes had no verdict by name:
 
 ## The last fixes
 
-This is a second model-run reading, of every changed or removed line of an existing test, checker, harness or reproduction from 2ad58f0a to 9b03f80d. No test was run for it.
+This is a second model-run reading, of every changed or removed line of an existing test, checker, harness or reproduction from 2ad58f0a to aa09d1e6. No test was run for it.
 No fault test's limits, timing or seeds were loosened.
 
 | Test and change | Verdict |
 |---|---|
-| `StoreAudit`: only the objects that were unreachable before its VACUUM must be gone | Corrected: [the promise](../docs/guarantees.md#objects-that-outlive-a-vacuum) omits the objects of concurrent compactions. But **looser than that needs:** it also ignores what the VACUUM itself writes or makes unreachable |
+| `StoreAudit`: objects that were written or replaced during its VACUUM may need a further one | Corrected: [the promise](../docs/guarantees.md#objects-that-outlive-a-vacuum) omits the objects of concurrent compactions. 7aadbda2 had **loosened** it by ignoring them, and d267404d **restored** the exact comparison. Earlier garbage must still go in one VACUUM |
 | `BackupTest`: its table has no automatic compaction | Corrected: a compaction between two backups removed the object that a case had damaged. The assertions and the injected failures are the same, and the case beside other statements runs its own OPTIMIZE |
 | `BackupTest`: `verify` must find a flipped bit in a page's content, instead of at a fixed offset | Corrected: that offset could fall on a page header, which has no checksum. `ParquetCorruptionTest` requires that no flipped bit changes a row |
 | `RewrittenFilesTest`: an accepted file repeats 4% of another instead of 10%, and the second of 40 overlapping files needs `'add'` | **Narrower, as is the promise,** with an upgrade step: those files [cannot be told from a compaction's output](bugs/partial-compaction-doubles-rows.md). The refusal and the final counts are required |
@@ -231,13 +231,13 @@ No fault test's limits, timing or seeds were loosened.
 | `ManyPendingPurgesTest`: 1 to 40 listings, instead of 5 to 90 and 20 to 270 | Stricter. The lower bound only shows that the counter works |
 | `ResponsibleRoleTest`: both guesses commit under EXISTS | Stricter: the outcome must still not depend on the guess, and a correlated count keeps the case in which both conflict |
 | `BackupSequence`: no excused refusal, no skipped reload, and one more operation | Stricter. A seed gives another sequence |
-| `AutomaticViewTest`: the view is also stored during the VACUUM | Stricter |
+| `AutomaticViewTest`: the view is also stored during the VACUUM, and no background job may complete that purge | Stricter for one completion. **Narrower** for two that overlap, which [can still delete the new chain](bugs/purge-deletes-new-view-chain.md). That costs a scan, and changes no answer |
 | `implicit-order.sql`: the series of 2 billion values runs only on Wharf | As strict for Wharf: the query and its rows are the same |
 | `BenchCommand`: the history checker opens no unused connection | As strict: no check used it, and only its closing failed |
 | `rebuild_forgets_originals.py`: the originals are in a subdirectory | As strict: the search for copies then stays in the script's own directory |
 | `expected.tsv`: 12 expected failures now pass | Stricter. Each new expected failure is a new script, and has a line in the README |
 | Ports: both `TestCluster` classes, `InProcessCluster`, `ReproductionsTest`, `ClientPrograms`, `DirectoryServer`, `PostgresInstance`, `RpcNodeTest`, `CompilerWarmUpTest`, `StoreServerTest`, `S3ObjectStoreTest`, `test_analytics_clients.py`, `harness.py`, `_store_tools.py` and `_limits.py` | As strict: only [the choice of ports](bugs/minio-port-in-another-range.md) changed |
-| New cases and their fixtures: `AdoptedColumnsTest`, `CopyTest`, `DistinctCountTest`, `DroppedCopyTest`, `FileFunctionTest`, `IndexingPolicyTest`, `LaterErasuresTest`, `ManifestPrefetchTest`, `PurgeProofTest`, `ReaderDefectsTest`, `RevokedPublicationTest`, `SessionTest`, `SlowPredicateTest`, `SourceReadTest`, `VersionedStorePurgeTest` and `_full_store.py`. Six fixed scripts have new docstrings | No assertion changed |
+| New cases and their fixtures: `AdoptedColumnsTest`, `CopyTest`, `DistinctCountTest`, `DroppedCopyTest`, `FileFunctionTest`, `IndexingPolicyTest`, `LaterErasuresTest`, `ManifestPrefetchTest`, `PurgeProofTest`, `ReaderDefectsTest`, `RevokedPublicationTest`, `SessionTest`, `SlowPredicateTest`, `SourceReadTest`, `VersionedStorePurgeTest`, `_full_store.py` and `_restore.py`. Six fixed scripts have new docstrings | No assertion changed |
 
 ## Reproductions with default table options
 

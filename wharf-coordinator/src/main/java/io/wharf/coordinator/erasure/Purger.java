@@ -765,6 +765,8 @@ public final class Purger {
       commit(
           new Change.AdvancePurge(
               tableId, State.REWRITTEN, coveredSequence, expiryMillis, writtenBytes.sum()));
+      // The originals may be deleted from now on, and earlier releases recorded none.
+      residualCopies.recordOriginals(commits.getLastKnownSnapshot(), tableId);
     }
   }
 

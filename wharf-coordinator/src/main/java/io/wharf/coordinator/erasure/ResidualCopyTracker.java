@@ -71,6 +71,16 @@ final class ResidualCopyTracker {
         ranges.stream().map(range -> findDeletedOriginals(snapshot, range, check)).toList());
   }
 
+  /** Records where the table's originals are, so that their deletion can be proven. */
+  void recordOriginals(Snapshot snapshot, long tableId) {
+    new OriginalDirectories(store)
+        .recordDirectories(
+            snapshot.getResidualCopies().getSequences(tableId).keySet().stream()
+                .filter(copy -> copy.kind() == ResidualCopy.Kind.ADOPTED_FILE)
+                .map(ResidualCopy::location)
+                .toList());
+  }
+
   AbsenceCheck createAbsenceCheck() {
     return new AbsenceCheck(externalFiles::listAbsentLocations);
   }

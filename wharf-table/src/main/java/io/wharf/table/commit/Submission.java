@@ -4,6 +4,7 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.storage.ObjectNames;
 import io.wharf.storage.file.FileVersion;
+import io.wharf.table.DroppedTables;
 import io.wharf.table.ObjectReferences;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
@@ -174,6 +175,7 @@ public final class Submission {
                 catalogReads.stream().filter(CatalogRead.EraseDomain.class::isInstance).toList(),
                 List.of(),
                 snapshot);
+            requireUndropped(snapshot, tableId);
             throw WharfException.format(
                 SqlState.SNAPSHOT_TOO_OLD,
                 "snapshot too old: statement %s started at version %d, and garbage collection has passed version %d",
@@ -182,6 +184,20 @@ public final class Submission {
                 watermark);
           }
         });
+  }
+
+  /** The drop of a table with erasures raises its watermark, but is an ordinary conflict. */
+  private void requireUndropped(Snapshot snapshot, long tableId) {
+    DroppedTables.Entry dropped = snapshot.getDroppedTables().findEntry(tableId);
+    if (dropped != null
+        && dropped.dropSequence() > snapshotSequence
+        && !snapshot.getErasures(tableId).isEmpty()) {
+      throw WharfException.format(
+          SqlState.SERIALIZATION_FAILURE,
+          "could not serialize access: statement %s uses a table that version %d has dropped",
+          summary.id(),
+          dropped.dropSequence());
+    }
   }
 
   /**

@@ -11,6 +11,7 @@ import io.wharf.rpc.RpcNode;
 import io.wharf.storage.ObjectNames;
 import io.wharf.storage.ObjectStore;
 import io.wharf.table.Snapshot;
+import io.wharf.table.backup.DirectoryRecords;
 import io.wharf.tests.guarantees.InProcessCluster.Pause;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -294,6 +295,27 @@ class PurgeProofTest {
 
     assertThat(getStates()).isEqualTo("residual");
     client.execute("VACUUM DROPPED");
+    assertThat(getStates()).isEqualTo("purged");
+  }
+
+  /** Earlier releases stored no record of an original's directory. */
+  @Test
+  void unrecordedOriginalCanBeDeletedAfterTheRewrite(@TempDir Path lake) throws IOException {
+    Path original = lake.resolve("a.parquet");
+    try (SqlClient duckDb = new SqlClient("jdbc:duckdb:")) {
+      duckDb.execute("COPY (SELECT * FROM range(100) r(id)) TO '%s'".formatted(original));
+    }
+    client.execute(
+        "CREATE TABLE s (id bigint) WITH (erase_key = 'id')",
+        "ALTER TABLE s ADD FILES '%s'".formatted(original));
+    for (ObjectStore.ObjectInfo object : cluster.store.list(DirectoryRecords.PREFIX)) {
+      cluster.store.delete(object.name());
+    }
+    client.execute("ERASE FROM s WHERE id = 42", "OPTIMIZE s PURGE");
+
+    Files.delete(original);
+    client.execute("VACUUM s");
+
     assertThat(getStates()).isEqualTo("purged");
   }
 

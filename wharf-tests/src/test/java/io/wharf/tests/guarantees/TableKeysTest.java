@@ -264,6 +264,17 @@ class TableKeysTest extends InProcessClusterTest {
     assertThat(second.tryExecute("SELECT * FROM t FOR VERSION AS OF " + start)).isEqualTo("72000");
   }
 
+  @ParameterizedTest
+  @CsvSource({"UPDATE t SET v = 1", "ERASE FROM t WHERE customer = 20"})
+  void writeBesideDropOfErasedTableIsOrdinaryConflict(String write) {
+    createKeyedTable();
+    first.execute("ERASE FROM t WHERE customer = 10", "BEGIN", write);
+
+    second.execute(SqlClient.ignoreErasures("DROP TABLE t"));
+
+    assertThat(first.tryExecute("COMMIT")).isEqualTo("40001");
+  }
+
   @Test
   void eraseAndDropInOneTransactionEndHistory() {
     createKeyedTable();

@@ -36,5 +36,5 @@ Only the user can tell them apart, by giving both tables the same key in one era
 
 - Once a table has had a load, all its writes count as loads. So in practice any dropped table with rows needs `--allow-unproven-erasures` after an erasure outside its domain. That includes [a merged staging table](bugs/restore-refuses-staging-table.md), if its target has ever had a load.
 - Tables that [shared a temporary name](bugs/restore-refuses-shared-rebuild-name.md) count as copied to each other.
-- A seed or [a generated table](bugs/restore-refuses-model-without-source.md) that was rebuilt without some of its values is refused likewise.
+- A seed or [a generated table](bugs/restore-refuses-model-without-source.md) that was rebuilt without some of its values is refused likewise, unless it is a dbt model.
 - The comparison reads each column of a rebuilt table in both stores, and refuses one with over 256 MiB of distinct values. It compares columns, not rows, so it misses a lost row whose values all occur in other rows. Its time was not measured.

@@ -24,6 +24,9 @@ import java.util.stream.Stream;
 
 /** Follows rows through the {@link TableLineage} of {@code newer}, from a backup's names on. */
 final class LineageGraph {
+  /** dbt fills each version of a model from its query, under the model's name with this suffix. */
+  private static final String DBT_BUILD_SUFFIX = "__dbt_tmp";
+
   /** The events after the backup, and all copies: a backup may interrupt a rebuild. */
   private final Map<Name, List<Event>> eventsByName = new HashMap<>();
 
@@ -164,7 +167,10 @@ final class LineageGraph {
    * its own. Any other table may be the staging table of a rebuild.
    */
   boolean isFilledFromOthers(Name filled, long sequence, Name name) {
-    return copySequencesByTarget.getOrDefault(filled, 0L) > sequence
+    // A query that reads no table records no copy, so only dbt's name tells it from a client's
+    // load.
+    boolean isDbtBuild = filled.equals(new Name(name.schemaName(), name.name() + DBT_BUILD_SUFFIX));
+    return (isDbtBuild || copySequencesByTarget.getOrDefault(filled, 0L) > sequence)
         && !findReachableNames(
                 sourcesByName.getOrDefault(filled, List.of()),
                 source ->

@@ -70,6 +70,17 @@ class RestoreLostRowsTest {
       strings = {
         "|" + LOAD + "DROP TABLE orders;" + ERASE,
         "|" + LOAD + REBUILD + ERASE,
+        RENAME_TO_ORDERS
+            + "|"
+            + LOAD
+            + "BEGIN; CREATE TABLE orders__dbt_tmp AS SELECT * FROM orders WHERE id = 2; DROP TABLE orders; ALTER TABLE orders__dbt_tmp RENAME TO orders; COMMIT;"
+            + ERASE,
+        RENAME_TO_ORDERS
+            + "|"
+            + LOAD
+            + "BEGIN; CREATE TABLE staged (LIKE orders); INSERT INTO staged VALUES (2, 7);"
+            + SWAP
+            + ERASE,
         "|" + JOIN + REBUILD + ERASE,
         "|INSERT INTO sales SELECT customer FROM orders WHERE id = 2;" + JOIN + REBUILD + ERASE,
         "ALTER TABLE orders SET (erase_key = 'customer')|" + LOAD + "DROP TABLE orders;" + ERASE,
@@ -229,6 +240,19 @@ class RestoreLostRowsTest {
         .singleElement()
         .asString()
         .contains("\"public.report\", \"public.totals\".");
+  }
+
+  @Test
+  void acceptsAndReportsDbtModelThatReadsNoTable() throws IOException {
+    String build =
+        "CREATE TABLE calendar__dbt_tmp AS SELECT generate_series(%d, 3) AS date_key;"
+            + "DROP TABLE IF EXISTS calendar; ALTER TABLE calendar__dbt_tmp RENAME TO calendar;";
+    runAroundBackup(build.formatted(1) + "|" + LOAD + build.formatted(2) + ERASE);
+
+    assertThat(Restore.run(backup, restored, cluster.store, false).warnings())
+        .singleElement()
+        .asString()
+        .contains("\"public.calendar\".");
   }
 
   private static String formatSwap(String name, String query) {

@@ -162,3 +162,7 @@ SELECT ARRAY(SELECT g + count(*) OVER () FROM generate_series(1, 400000) g) = AR
 
 -- Wharf-only case: a window without ORDER BY sees its input's order beside a sorted window
 SELECT id, rank() OVER (ORDER BY -id), row_number() OVER (), lag(id) OVER (PARTITION BY id % 2) FROM generate_series(1, 3) id ORDER BY id; -- rows: 1|3|1|NULL 2|2|2|NULL 3|1|3|1
+
+-- case: a LIMIT in a correlated subquery keeps the order of a series with a volatile function
+SELECT hub, (SELECT max(g) FROM (SELECT g FROM generate_series(1, 300000) g WHERE random() < 2 LIMIT 200000) s WHERE g % 7 = hub) FROM generate_series(0, 2) hub ORDER BY hub; -- rows: 0|199997 1|199998 2|199999
+SELECT hub, (SELECT max(g) FROM (SELECT g FROM generate_series(1, 300000) g WHERE random() < 2 LIMIT 10) s WHERE g % 7 = hub) FROM generate_series(0, 2) hub ORDER BY hub; -- rows: 0|7 1|8 2|9

@@ -29,8 +29,16 @@ final class OrderEnforcer {
     this.sortsStreams = sortsStreams;
   }
 
-  PlanNode rewrite(PlanNode original) {
-    return switch (PlanVariables.mapSubplans(original, this::rewrite)) {
+  PlanNode rewrite(PlanNode root) {
+    return rewriteNode(root, !sortsStreams && Plans.containsVolatileCall(root));
+  }
+
+  private PlanNode rewriteNode(PlanNode original, boolean mayBeVolatile) {
+    // Decorrelation joins a volatile input to the outer rows, even if it does not use them.
+    if (mayBeVolatile && isCorrelated(original) && Plans.containsVolatileCall(original)) {
+      return new OrderEnforcer(context, /* sortsStreams= */ true).rewrite(original);
+    }
+    return switch (PlanVariables.mapSubplans(original, plan -> rewriteNode(plan, mayBeVolatile))) {
       case Limit limit when !arrivesInOrder(limit.input(), true) ->
           new Limit(
               isCorrelated(limit.input())

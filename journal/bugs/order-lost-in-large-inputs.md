@@ -13,6 +13,7 @@
 **Siblings.** That test also found that `row_number() OVER ()` followed the order of a sorted window that preceded it in the select list. Windows that observe their input's order are now evaluated first.
 Twelve such consumers over five kinds of ordered input of 300,000 rows were then right, with and without a memory limit of 24 MB.
 
-**Cost.** A window over a series or VALUES now sorts them. A distinct count beside such a call over a series with a volatile function or a LIMIT runs on one task, and its set cannot spill. Neither was measured.
+**Cost.** A window over a series or VALUES now sorts them. A distinct count beside such a call over a series with a volatile function, a window or a LIMIT runs on one task, and its set cannot spill, which is a regression. Neither was measured.
+`row_number() OVER ()` after a sorted window now numbers the rows of a table in stored order, where PostgreSQL uses that window's.
 
 **Tests.** `SpilledWindowOrderTest`, `DistinctCountTest.spillsSetsBesideCallThatObservesOrder`, and the cases of a distinct count and of a large window in `implicit-order.sql`. `distinct_count_of_volatile_series_does_not_spill.py` is expected to fail.

@@ -215,7 +215,7 @@ These earlier changes had no verdict by name:
 
 ## The last fixes
 
-This is a second model-run reading, of every changed or removed line of an existing test, checker, harness or reproduction from 2ad58f0a to aa09d1e6. No test was run for it.
+This is a second model-run reading, of every changed or removed line of an existing test, checker, harness or reproduction from 2ad58f0a to 4ce906c6. No test was run for it.
 No fault test's limits, timing or seeds were loosened.
 
 | Test and change | Verdict |
@@ -237,7 +237,7 @@ No fault test's limits, timing or seeds were loosened.
 | `rebuild_forgets_originals.py`: the originals are in a subdirectory | As strict: the search for copies then stays in the script's own directory |
 | `expected.tsv`: 12 expected failures now pass | Stricter. Each new expected failure is a new script, and has a line in the README |
 | Ports: both `TestCluster` classes, `InProcessCluster`, `ReproductionsTest`, `ClientPrograms`, `DirectoryServer`, `PostgresInstance`, `RpcNodeTest`, `CompilerWarmUpTest`, `StoreServerTest`, `S3ObjectStoreTest`, `test_analytics_clients.py`, `harness.py`, `_store_tools.py` and `_limits.py` | As strict: only [the choice of ports](bugs/minio-port-in-another-range.md) changed |
-| New cases and their fixtures: `AdoptedColumnsTest`, `CopyTest`, `DistinctCountTest`, `DroppedCopyTest`, `FileFunctionTest`, `IndexingPolicyTest`, `LaterErasuresTest`, `ManifestPrefetchTest`, `PurgeProofTest`, `ReaderDefectsTest`, `RevokedPublicationTest`, `SessionTest`, `SlowPredicateTest`, `SourceReadTest`, `VersionedStorePurgeTest`, `_full_store.py` and `_restore.py`. Six fixed scripts have new docstrings | No assertion changed |
+| New cases and their fixtures: `AdoptedColumnsTest`, `CopyTest`, `DistinctCountTest`, `DroppedCopyTest`, `FileFunctionTest`, `IndexingPolicyTest`, `LaterErasuresTest`, `ManifestPrefetchTest`, `PurgeProofTest`, `ReaderDefectsTest`, `RevokedPublicationTest`, `SessionTest`, `SlowPredicateTest`, `SourceReadTest`, `TableKeysTest`, `VersionedStorePurgeTest`, `_full_store.py` and `_restore.py`. Six fixed scripts have new docstrings | No assertion changed |
 
 ## Reproductions with default table options
 

@@ -24,10 +24,6 @@ A further such test found three more:
 
 **Left.** A rebuild without `LIKE` records no ids, so its markers match only if it keeps the field ids of the adopting table. Otherwise only [the live rows](partial-compaction-doubles-rows.md) show a rewrite.
 
-**Leads.** That test saw each of these once, without a control, and also before the fix. None was examined, and none has a test:
-
-- A `LIKE` copy from before the fix that has adopted nothing since loses its digests in a further rebuild after DROP COLUMN.
-- A column that is added to both tables during a `LIKE` rebuild gets two digest ids, so the rewrite of a file that was adopted meanwhile is missed.
-- `LIKE` sets `unknown_former_names = false`, which turns off [the check of moved names](copy-shifts-column-name.md) for the INSERT that fills the copy.
+It also misses [a file that was adopted during a rebuild](open-rebuild-misses-later-row-digests.md), and [a replaced column](open-replaced-column-changes-row-digests.md).
 
 **Test.** `RewrittenFilesTest.rewrittenFileRevivesNoRowAfterRebuild`, `renameInLikeCopyKeepsRowDigests`, `likeCopyIgnoresInvalidValueInColumnThatSourceDropped` and `addedColumnSharesNoDigestIdWithRenamedOne`. `add_files_misses_rewrite_after_reordering.py` is expected to fail.

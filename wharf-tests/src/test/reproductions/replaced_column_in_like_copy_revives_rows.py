@@ -1,6 +1,6 @@
 """After a LIKE rebuild, replacing a column by ADD, DROP and RENAME lets a rewritten file revive deleted rows.
 
-Promise: T18; docs/guarantees.md "Loaded files".
+Promise: docs/guarantees.md "Loaded files".
 Expected: ADD FILES refuses or skips the rewrite, which has all columns. Actual: the deleted rows return.
 Cause: only ADD COLUMN takes the inherited digest id of a name. RENAME COLUMN to that name keeps the new field's id.
 Control: no rebuild.

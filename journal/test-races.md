@@ -40,3 +40,10 @@ The last two have their own cluster, and take about a second. Its first round of
 
 - The erased value in a view first looked like a late write of an old chain, and then like a lost delta, which would have been a wrong answer. Queries after each step ruled the second out. The page had seven keys `k3` for four groups, which pointed to the NULL keys.
 - Ending a view's chain when the purge completes did not make its test deterministic, because two completions can overlap.
+
+## A run on an overloaded machine
+
+A full run at 4ce906c6 shared its 32 cores with the final promise check and four bug scripts at a time, at a load of about 120. Two tests failed:
+
+- `HistoryTest`: after a restart with an empty disk, a coordinator committed again only after about a minute, and the step missed its limit of 90 s. The other coordinator kept committing. That step took 27 and 34 s in two other runs. It is the README's known issue of saturated cores, and nothing was changed.
+- `ConsoleHistoryTest`: a statement that runs until its timeout was not the first by CPU time in the history. It probably got little CPU in its 1.5 s. Its timeout is now 6 s.

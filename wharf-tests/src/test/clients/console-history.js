@@ -121,7 +121,7 @@ const steps = {
     await testEndingASession(page);
     await testManyRunningStatements(page);
     await testUnprivilegedUser(browser, url, client);
-    await client.query("CREATE TABLE parcels AS SELECT generate_series(1, 100000) AS id; SET statement_timeout = '1500ms'");
+    await client.query("CREATE TABLE parcels AS SELECT generate_series(1, 100000) AS id; SET statement_timeout = '6s'");
     await assert.rejects(client.query(SLOW_QUERY), { code: '57014' });
     await searchUntil(page, 'history', '57014', 'FROM parcels a');
     await client.end();

@@ -11,11 +11,20 @@ MAX_COMMIT_GAP_SECONDS = 10
 PURGED_TABLE_KINDS = (
     "person_read", "person_changes", "person_write", "shipment_read", "shipment_write",
     "large_result", "export", "optimize",
+    "parcel_read", "parcel_erase", "parcel_reinsert", "parcel_copy", "parcel_rebuild", "cursor",
 )  # fmt: skip
 WRITE_KINDS = (
     "transfer", "counter", "claim", "upsert", "shipment_write", "person_write",
-    "duplicate_merge", "access_write", "alter_layout", "optimize", "purge",
+    "duplicate_merge", "access_write", "alter_layout", "optimize", "purge", "batch",
 )  # fmt: skip
+# A request of one of these groups may get 40001 only beside another of its group.
+CONFLICT_GROUPS = (
+    ("parcel_erase", "parcel_reinsert", "parcel_copy", "parcel_rebuild", "parcel_drop"),
+    ("add_files", "add_copy", "adopted_delete", "adopted_rebuild", "adopted_optimize"),
+)
+GROUPED_KINDS = tuple(itertools.chain(*CONFLICT_GROUPS))
+# A request whose client has lost its connection can run for this long.
+ABANDONED_REQUEST_SECONDS = 60
 FAULT_SQLSTATES = (None, "08006", "08007", "25006", "53000", "57P01", "57P03", "58030")
 
 
@@ -25,14 +34,27 @@ def overlaps(event, fault):
 
 def is_error_expected(event):
     sqlstate, kind = event["sqlstate"], event["kind"]
+    if sqlstate == "40001" and kind == "parcel_read":
+        # docs/security.md: a pinned transaction cannot read a replaced table under a row policy.
+        return event.get("user") == "analyst" and event["statement_count"] > 1
     if sqlstate == "40001":
-        return kind in WRITE_KINDS
+        return kind in WRITE_KINDS + GROUPED_KINDS
     if sqlstate == "72000":
         return kind in PURGED_TABLE_KINDS
     if event.get("operation") == "revert":
         # The commit changed no row, or shares its version with an ERASE.
         return sqlstate in ("22023", "55000")
-    return (kind, sqlstate) in (("claim", "23505"), ("duplicate_merge", "21000"), ("access_read", "42501"))
+    if sqlstate == "55000" and kind in ("parcel_erase", "adopted_delete"):
+        # docs/guarantees.md: the retry of a key whose table a rebuild has replaced.
+        return "a table that it changed has been dropped since" in event["message"]
+    if sqlstate == "55000" and event.get("statement_text") == "VACUUM DROPPED":
+        # docs/purge.md: an older reservation delays a purge.
+        return "a transaction with an older reservation" in event["message"]
+    if sqlstate == "57014":
+        return kind == "cursor" and event["form"] == "timeout"
+    return (kind, sqlstate) in (
+        ("claim", "23505"), ("duplicate_merge", "21000"), ("access_read", "42501"), ("add_copy", "55000"),
+    )  # fmt: skip
 
 
 def may_fail_request(fault, event):
@@ -42,7 +64,7 @@ def may_fail_request(fault, event):
     if event["coordinator"] in fault["ready_times"]:
         return True
     # During a partition, commits may stall or be refused.
-    is_write = event["kind"] in (*WRITE_KINDS, "insert", "create_table", "resolve")
+    is_write = event["kind"] in (*WRITE_KINDS, *GROUPED_KINDS, "insert", "create_table", "resolve")
     return (
         is_write
         and fault["action"] in ("isolate", "cut_store", "cut_peers", "cut_inbound")
@@ -66,6 +88,29 @@ def check_errors(history):
             interval = event | {"start": event["connected"]} if is_closed else event
             is_explained = any(overlaps(interval, fault) and may_fail_request(fault, event) for fault in faults)
             yield event, None if is_explained else "no concurrent fault may fail this request"
+
+
+def has_concurrent_request(history, event, kinds):
+    return any(
+        other is not event
+        and other["start"] < event["end"]
+        and event["start"] < other["end"] + ABANDONED_REQUEST_SECONDS * (other["outcome"] == "unknown")
+        for other in history.get_events(*kinds)
+    )
+
+
+def check_error_causes(history):
+    """72000 for the newest version needs a concurrent purge, and 40001 on a rebuilt table a concurrent change of it."""
+    for event in history.events:
+        if event.get("sqlstate") == "72000" and not (event.get("past_version") or event.get("version")):
+            kinds = ("purge", "parcel_rebuild") if event["kind"] == "cursor" else ("purge",)
+        elif event.get("sqlstate") == "40001" and event["kind"] == "parcel_read":
+            kinds = ("parcel_rebuild",)
+        elif event.get("sqlstate") == "40001" and event["kind"] in GROUPED_KINDS:
+            kinds = next(group for group in CONFLICT_GROUPS if event["kind"] in group)
+        else:
+            continue
+        yield event, None if has_concurrent_request(history, event, kinds) else f"no request of {kinds} was running"
 
 
 def list_excused_intervals(history, coordinator, is_write):
@@ -120,4 +165,4 @@ def check_processes(history):
         yield event, None if is_allowed else event["output"]
 
 
-CHECKS = (check_errors, check_read_gaps, check_commit_gaps, check_processes)
+CHECKS = (check_errors, check_error_causes, check_read_gaps, check_commit_gaps, check_processes)

@@ -10,10 +10,11 @@ import pathlib
 import sys
 
 import availability
+import interaction_safety
 import safety
 from history import History, load_events
 
-CHECKS = safety.CHECKS + availability.CHECKS
+CHECKS = safety.CHECKS + interaction_safety.CHECKS + availability.CHECKS
 
 
 def count_values(values):

@@ -77,6 +77,7 @@ def create_environment(heap):
 class Cluster:
     def __init__(self, directory, worker_count):
         self.directory = directory
+        self.adopted_directory = directory / "lake" / "adopted"
         self.password = secrets.token_hex(16)
         self.nodes = []
         self.store = self._add_node("store", "store", None)
@@ -189,12 +190,11 @@ class Cluster:
         if disk != "kept":
             shutil.rmtree(node.local_directory)
         if disk == "old":
-            run_command("cp", "-a", node.directory / "old", node.local_directory)
+            run_command("tar", "-xf", node.directory / "old.tar", "-C", node.directory)
 
     def save_disk(self, node):
-        """Copies the local directory of a stopped or paused node."""
-        shutil.rmtree(node.directory / "old", ignore_errors=True)
-        run_command("cp", "-a", node.local_directory, node.directory / "old")
+        """Archives the local directory of a stopped or paused node. A plain copy would keep every purge `residual`."""
+        run_command("tar", "-cSf", node.directory / "old.tar", "-C", node.directory, node.local_directory.name)
 
     def stop(self):
         for node in self.nodes:

@@ -11,6 +11,7 @@ import pathlib
 import sys
 
 import availability
+import interaction_safety
 import safety
 from check import CHECKS
 from history import History, load_events
@@ -125,7 +126,13 @@ def keep_purged_secret(events):
 
 def lose_audit_row(events):
     rows = select_events(events, "final_audit")[0]["result"]
-    rows.remove(next(row for row in rows if row[1] == "erasure"))
+    rows.remove(next(row for row in rows if row[1] == "erasure" and row[3] == "public.shipments"))
+
+
+def lose_parcel_audit_rows(events):
+    read = select_events(events, "final_audit")[0]
+    version = select_events(events, "parcel_erase")[0]["commit"][0]
+    read["result"] = [row for row in read["result"] if (row[0], row[3]) != (version, "rebuilt.parcels")]
 
 
 def ignore_revocation(events):
@@ -151,6 +158,65 @@ def remove_probes(events):
 def keep_node_unready(events):
     fault = select_events(events, "fault", outcome=None)[0]
     fault["ready_times"] = dict.fromkeys(fault["ready_times"])
+
+
+def lose_batch_part(events):
+    token = select_events(events, "batch", result="COMMIT")[-1]["token"]
+    select_events(events, "final_parts")[0]["result"].remove([token, "insert", 0])
+
+
+def keep_rolled_back_part(events):
+    token = select_events(events, "batch", result="COMMIT", form="savepoint")[-1]["token"]
+    select_events(events, "final_parts")[0]["result"].append([token, "insert", 99])
+
+
+def commit_concurrent_updates(events):
+    for event in select_events(events, "batch", result="COMMIT", form="update"):
+        event["details"]["commit_start"] = events[-1]["end"]
+
+
+def return_stale_parcels(events):
+    reads = select_events(events, "parcel_read", user="wharf")
+    reads[-1]["result"] = reads[0]["result"]
+
+
+def ignore_parcel_policy(events):
+    select_events(events, "parcel_read", user="wharf")[-1]["user"] = "analyst"
+
+
+def restore_erased_parcels(events):
+    select_events(events, "backup_read")[-1]["parcels"] = select_events(events, "parcel_read", user="wharf")[0]["result"]
+
+
+def keep_purged_parcel(events):
+    search = select_events(events, "parcel_search", outcome=None)[-1]
+    search["matches"].append([search["purged_ids"][0], "data/1/leftover.parquet"])
+
+
+def skip_fetch(events):
+    del select_events(events, "cursor", result=True)[-1]["fetches"][1]
+
+
+def truncate_cursor(events):
+    select_events(events, "cursor", result=True)[-1]["fetches"].pop()
+
+
+def fetch_erased_customer(events):
+    select_events(events, "cursor", result=True)[-1]["fetches"][-1][2] = 10
+
+
+def revive_adopted_rows(events):
+    row = next(row for row in select_events(events, "adopted_read")[-1]["result"] if row[1] == 50)
+    row[1:] = 100, 100, 2 * row[3] - 50
+
+
+def lose_adopted_file(events):
+    rows = select_events(events, "adopted_read")[-1]["result"]
+    rows.remove(min(rows))
+
+
+def expire_without_purge(events):
+    select_events(events, "parcel_read")[0].update(outcome="failed", sqlstate="72000")
 
 
 CORRUPTIONS = (
@@ -181,6 +247,21 @@ CORRUPTIONS = (
     (safety.check_backups, increment_result("backup_read")),
     (safety.check_audit_log, lose_audit_row),
     (safety.check_access, ignore_revocation),
+    (interaction_safety.check_batch_transactions, lose_batch_part),
+    (interaction_safety.check_batch_transactions, keep_rolled_back_part),
+    (interaction_safety.check_updates_beside_upserts, commit_concurrent_updates),
+    (interaction_safety.check_updates_beside_upserts, increment_result("final_update_counts")),
+    (interaction_safety.check_rebuilt_erasures, return_stale_parcels),
+    (interaction_safety.check_rebuilt_erasures, ignore_parcel_policy),
+    (interaction_safety.check_rebuilt_erasures, restore_erased_parcels),
+    (interaction_safety.check_rebuilt_erasures, lose_parcel_audit_rows),
+    (interaction_safety.check_rebuilt_purges, keep_purged_parcel),
+    (interaction_safety.check_cursors, skip_fetch),
+    (interaction_safety.check_cursors, truncate_cursor),
+    (interaction_safety.check_cursors, fetch_erased_customer),
+    (interaction_safety.check_adopted_files, revive_adopted_rows),
+    (interaction_safety.check_adopted_files, lose_adopted_file),
+    (availability.check_error_causes, expire_without_purge),
     (availability.check_errors, return_internal_error),
     (availability.check_errors, fail_without_fault),
     (availability.check_read_gaps, remove_probes),

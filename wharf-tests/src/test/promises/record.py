@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Records what clients send to a cluster and get back while its nodes fail. See check.py.
 
-It needs root, iproute2, util-linux, psycopg 3, NumPy and about 20 GB of memory. All processes run
+It needs root, iproute2, util-linux, psycopg 3, NumPy, PyArrow and about 20 GB of memory. All processes run
 in private network and PID namespaces, so they reach no other host and end with this one.
 """
 
@@ -17,15 +17,16 @@ import traceback
 import schema
 from cluster import Cluster
 from faults import FAULTS, FaultInjector
+from interaction_workloads import InteractionClient, list_interaction_clients
 from session import Recorder, Session
-from workloads import Client, list_clients
+from workloads import list_clients
 
 CLIENT_EXIT_TIMEOUT_SECONDS = 120
 
 
 def run_client(cluster, name, seed, origin, deadline, method, *arguments):
     random.seed(f"{seed} {name}")
-    client = Client(cluster, name, origin, deadline)
+    client = InteractionClient(cluster, name, origin, deadline)
     try:
         method(client, *arguments)
     except Exception:
@@ -62,14 +63,16 @@ def record_run(cluster, options):
         process.start()
         return process
 
-    processes = [start_client(f"{client[0].__name__}-{i}", *client) for i, client in enumerate(list_clients(cluster))]
+    clients = list_clients(cluster) + list_interaction_clients()
+    processes = [start_client(f"{client[0].__name__}-{i}", *client) for i, client in enumerate(clients)]
     injector.inject_faults(deadline - 10, options.faults)
     recorder.write_event(
         "run", origin, deadline=deadline, seed=options.seed, wall_clock_offset=time.time() - time.monotonic()
     )
     time.sleep(max(0, deadline - time.monotonic()))
     wait_for_clients(processes, recorder)
-    wait_for_clients([start_client("final", Client.read_final_state)], recorder)
+    final_methods = (InteractionClient.read_final_state, InteractionClient.purge_and_search_parcels)
+    wait_for_clients([start_client(f"final-{i}", method) for i, method in enumerate(final_methods)], recorder)
     injector.restart_exited_nodes()
 
 
@@ -88,6 +91,7 @@ def main():
     (directory / "record").mkdir(parents=True)
     (directory / "exports").mkdir()
     cluster = Cluster(directory, options.workers)
+    cluster.adopted_directory.mkdir(parents=True)
     try:
         cluster.start()
         record_run(cluster, options)

@@ -329,7 +329,11 @@ def check_erase_domain(history):
 
 def check_purges(history):
     """No stored object has the secret of a purged person. The search must find those of live persons."""
-    searches = history.get_events("store_search")
+    return find_purged_secrets(history, "store_search")
+
+
+def find_purged_secrets(history, kind):
+    searches = history.get_events(kind)
     for search in searches:
         matches = dict(search["matches"])
         for person_id in search["purged_ids"]:
@@ -366,7 +370,8 @@ def check_audit_log(history):
             expected_counts[commit.version, "access"] += 2
     first_version = max(event["commit"][0] for event in history.get_successes("setup") if "commit" in event)
     for read, tables in zip(history.get_successes("final_audit"), history.get_successes("final_tables")):
-        rows = [row for row in read["result"] if row[0] > first_version]
+        # interaction_safety.py checks the rows of the schema `rebuilt`.
+        rows = [row for row in read["result"] if row[0] > first_version and not (row[3] or "").startswith("rebuilt.")]
         counts = collections.Counter((version, category) for version, category, _, _ in rows if category != "ddl")
         for key in counts.keys() | expected_counts.keys():
             yield read, compare_values((key, counts[key]), (key, expected_counts[key]))

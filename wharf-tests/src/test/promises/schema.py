@@ -10,6 +10,10 @@ STATUS_COUNT = 4
 MERGE_STRIDE = 23
 UPSERT_GROUP_SIZE = 40
 DIGEST_MODULUS = 1_000_003
+BATCH_COUNTER_COUNT = 2
+PARCEL_CUSTOMER_COUNT = 3000
+PARCELS_PER_CUSTOMER = 10
+ADOPTED_ROW_COUNT = 100
 
 
 def format_shipment(shipment_id, charge):
@@ -18,6 +22,15 @@ def format_shipment(shipment_id, charge):
         f"{shipment_id}, mod({shipment_id}, {CUSTOMER_COUNT}),"
         f" DATE '2026-03-01' + ({shipment_id} / {SHIPMENTS_PER_DAY})::integer,"
         f" mod({shipment_id}, {CARRIER_COUNT}), 0, {charge}"
+    )
+
+
+def format_parcels(first_customer_id, last_customer_id):
+    """Returns the query of all parcels of a range of customers."""
+    size = PARCELS_PER_CUSTOMER
+    return (
+        f"SELECT i AS parcel_id, i / {size} AS customer_id, md5('customer ' || (i / {size})::text)::uuid AS secret"
+        f" FROM generate_series({first_customer_id * size}::bigint, {(last_customer_id + 1) * size - 1}) g (i)"
     )
 
 
@@ -30,6 +43,14 @@ def compute_digest(shipment_ids, statuses, charges):
 DIGEST_QUERY = (
     "SELECT count(*), sum(shipment_id),"
     f" sum(mod((shipment_id + 7) * (charge * {STATUS_COUNT} + status + 1), {DIGEST_MODULUS})) FROM shipments"
+)
+
+PARCELS_QUERY = """SELECT * FROM (SELECT count(*), min(customer_id), sum(customer_id) FROM rebuilt.parcels) totals,
+    (SELECT count(*) FROM rebuilt.erased_customers) erased"""
+PARCEL_POLICY_STATEMENTS = (
+    "GRANT SELECT ON rebuilt.parcels TO analyst",
+    "ALTER TABLE rebuilt.parcels ENABLE ROW LEVEL SECURITY",
+    "CREATE POLICY even_customers ON rebuilt.parcels TO analyst USING (mod(customer_id, 2) = 0)",
 )
 
 SETUP_STATEMENTS = (
@@ -64,4 +85,17 @@ SETUP_STATEMENTS = (
     "CREATE POLICY own_region ON regions TO analyst USING (region = 0)",
     "GRANT SELECT ON accounts TO analyst",
     "CREATE SCHEMA audited",
+    "CREATE TABLE batch_claims (claim_id bigint PRIMARY KEY, token text)",
+    "CREATE TABLE batch_parts (token text, part integer, quantity bigint)",
+    "CREATE TABLE batch_upserts (row_key text PRIMARY KEY, token text, part integer, quantity bigint)",
+    f"""CREATE TABLE batch_counters AS
+        SELECT i AS row_id, 0 AS update_count FROM generate_series(0, {BATCH_COUNTER_COUNT - 1}) g (i)""",
+    "CREATE SCHEMA rebuilt",
+    "CREATE TABLE rebuilt.adopted (row_id bigint, file_id bigint)",
+    "CREATE TABLE rebuilt.erased_customers (erased_number bigint)",
+    "CREATE TABLE rebuilt.parcels (parcel_id bigint, customer_id bigint, secret uuid) WITH (erase_key = 'customer_id')",
+    f"INSERT INTO rebuilt.parcels {format_parcels(1, PARCEL_CUSTOMER_COUNT)}",
+    "GRANT USAGE ON SCHEMA rebuilt TO analyst",
+    "GRANT SELECT ON rebuilt.erased_customers TO analyst",
+    *PARCEL_POLICY_STATEMENTS,
 )

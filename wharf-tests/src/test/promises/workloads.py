@@ -287,7 +287,9 @@ class Client:
 
         for step in self.generate_steps(1):
             action = read_by_copy if step % 2 else read_by_cursor
-            self.session.record_transaction("large_result", action, query="digest")
+            # At the default level, an ERASE ends a cursor that does not return the erase key.
+            begin = "BEGIN" if step % 2 else "BEGIN ISOLATION LEVEL REPEATABLE READ"
+            self.session.record_transaction("large_result", action, begin, query="digest")
 
     def export_shipments(self):
         """Reads each export when it returns, and again later, when a paused worker has resumed."""
@@ -369,6 +371,7 @@ class Client:
                     "result": connection.execute(schema.DIGEST_QUERY).fetchall(),
                     "ledger": connection.execute(LEDGER_QUERY).fetchall(),
                     "persons": connection.execute(PERSONS_QUERY.format("")).fetchall(),
+                    "parcels": connection.execute(schema.PARCELS_QUERY).fetchall(),
                 }
         finally:
             process.kill()
@@ -445,9 +448,18 @@ class Client:
                 self.session.record_statement("purge", "VACUUM shipments", table="shipments")
             self.purge_and_search(searched_ids)
 
+    def purge_tables(self, *tables):
+        """Also deletes the dropped tables and forgets their originals, for which every batch would wait."""
+        for statement in (
+            *(f"OPTIMIZE {table} PURGE" for table in tables),
+            "VACUUM DROPPED",
+            f"FORGET FILES '{self.cluster.adopted_directory}/'",
+            *(f"VACUUM {table}" for table in tables),
+        ):
+            self.session.record_statement("purge", statement, statement_text=statement)
+
     def purge_and_search(self, searched_ids):
-        for statement in ("OPTIMIZE contacts PURGE", "OPTIMIZE messages PURGE", "VACUUM contacts", "VACUUM messages"):
-            self.session.record_statement("purge", statement, table=statement.split()[1])
+        self.purge_tables("contacts", "messages")
         query = """SELECT request_id::bigint, true FROM system.erasure_requests
             GROUP BY 1 HAVING bool_and(state = 'purged')
             UNION ALL (SELECT DISTINCT person_id, false FROM messages ORDER BY 1 LIMIT 3)"""
@@ -456,17 +468,17 @@ class Client:
         live_ids = {person_id for person_id, is_purged in rows if not is_purged}
         searched_ids |= purged_ids
         start = time.monotonic()
-        matches = self.search_store(purged_ids | live_ids)
+        matches = self.search_store(purged_ids | live_ids, compute_secret)
         self.recorder.write_event(
             "store_search", start, purged_ids=sorted(purged_ids), live_ids=sorted(live_ids), matches=matches
         )
 
-    def search_store(self, person_ids):
+    def search_store(self, person_ids, compute_value):
         """Returns (person_id, object) for the objects that hold a secret, in binary or as text."""
         # The search is one pass of grep, which cannot match a newline, so it takes the longest part without one.
         patterns = {}
         for person_id in person_ids:
-            secret = compute_secret(person_id)
+            secret = compute_value(person_id)
             patterns[max(secret.bytes.split(b"\n"), key=len)] = patterns[str(secret).encode()] = person_id
         process = subprocess.run(
             ["grep", "-rlsaF", "-f", "-", self.cluster.store.local_directory],

@@ -1,99 +1,72 @@
 # An independent check of the promises
 
-## Problem
+The [history checker](history-checker.md) was written beside the engine, so both can share a wrong assumption. Models that wrote none of Wharf therefore built two more recorders, each with its own checker.
 
-The [history checker](history-checker.md) was written beside the engine, so both can share a wrong assumption. A model that had written none of Wharf listed the promises from the requirements and the manual,
-and wrote a second recorder and checker. It did not read the first checker's source, and took only the text of one notice from the engine's. The scripts are in [`wharf-tests/src/test/promises/`](../wharf-tests/src/test/promises).
-
-**Its one run of 30 minutes on 6434a52c passed all 24 checks under 132 faults.** No run has found a wrong answer or a lost write. [Shorter runs](#earlier-runs) found a slow restart, and read gaps of up to 5.7 s.
-
-## The promises
-
-Each must hold while nodes are killed, paused, cut off, or restarted with an old or empty disk. All assume a store that keeps what it has acknowledged and honours conditional writes.
-P1 to P8 are those of [the guarantees](../docs/guarantees.md).
-
-| Promise | Its stated limits | Check | How |
-|---|---|---|---|
-| P1: an acknowledged write survives, and every later query sees it on any coordinator | Not in past versions, pinned snapshots or `last_known` | `ledger_real_time`, `write_outcomes` | Every read has each transfer that was acknowledged or read before it started. Each acknowledged INSERT is in the final table of each coordinator |
-| P2: a write is applied entirely or not at all. After an error other than 08007, it is not applied | A lost connection leaves it unknown | `ledger_snapshots`, `write_outcomes` | A transfer changes two balances and adds a row to another table. No refused write appears, and no unknown one twice |
-| P3: a query reads one snapshot of all tables | 72000 if it was collected | `ledger_snapshots` | The 200 balances equal the sum of exactly the transfers in the same result. All results form one chain |
-| P4: statements behave as if they ran one at a time | SELECTs are validated only with a pinned snapshot | `shipment_writes`, `serializability` | Row counts and contents equal a serial replay of writes that do not commute. Transactions that insert `count(*)` leave 0, 1, 2, ... |
-| P5: a MERGE with two source rows for one target fails | | `merge_cardinality` | It never succeeds, and changes no balance |
-| P6: compaction and reclustering change no result, and lose no change | Row order | `buckets` | Lookups, joins and groups by the bucket key equal the model while the number of buckets changes and `OPTIMIZE FULL` runs |
-| P7: reads continue in a partition | Not on a coordinator that reaches neither the store nor a peer. The data must be readable | `read_gaps`, `errors` | No coordinator goes 5 s without a fresh read, except while it is down, paused or isolated, or the store is down |
-| P8: a retried task duplicates no row | | `shipment_writes`, `shipment_versions` | A digest of all rows equals the model |
-| Reported versions order all commits | | `version_order` | They follow real time, and no position is used twice |
-| A transaction with an idempotency key is applied once, and `RESOLVE` is final | One transaction for each key; 7 days | `idempotency_keys`, and all models | Unknown outcomes are retried or resolved on any coordinator, and 5% of acknowledged ones are repeated. All replies agree |
-| No snapshot has a unique key twice | NULLs | `unique_keys` | Two clients insert one key at the same moment |
-| An upsert batch is atomic, and keeps each key's order | It may get 40001 | `upsert_batches`, `shipment_writes` | Concurrent batches overwrite 40 rows, which never mix or go back. Adding batches equal the model |
-| After ERASE, no new transaction sees the key, in any version, and no write, RESTORE or REVERT brings it back | Earlier cursors and snapshots; a coordinator that is cut off | `shipment_versions`, `erase_domain` | MERGEs and INSERTs keep supplying erased keys. Present rows, past versions and `table_changes` equal the model |
-| `ERASE FROM DOMAIN` changes all members in one commit | Copies outside the domain | `erase_domain` | One query reads both members |
-| Once a batch is `purged`, no stored object holds its rows | Backups, exports, other tables | `purges` | Every file of the store is searched for each person's 16 random bytes, which a view also groups by. The search must find live persons |
-| A view gives the table's answer | Stored views | `views` | Queries on two declared views and on automatic ones equal the model at their snapshot |
-| A large result is complete after a lost worker | The spool limit; `RETURNING`; stages that cannot be repeated | `large_results`, `errors` | About 50 MB are read slowly, by a cursor or `COPY TO STDOUT`. A worker's fault may not fail them |
-| An export with `_SUCCESS` has each row once | Files can remain without it | `exports` | Directories and S3 prefixes are read at once, and again about 30 s later |
-| A committed change and its audit record exist together | Other records can be lost for 10 s | `audit_log` | Each ERASE, GRANT, REVOKE, ALTER POLICY and CREATE TABLE has its one row, also after an unknown outcome |
-| The newest privileges and policies apply, also to past versions and pinned snapshots | A started query continues. An isolated coordinator uses the roles that it last knew | `access` | Each change gives another result, which must be one from between the query's start and end |
-| A backup beside writes is one snapshot, and `restore --erasures-from` repeats later erasures | No history | `backups` | Backups are updated under faults, restored and queried. Three sets of tables equal their models |
-| Another coordinator takes over, and a node's loss fails only its own sessions | Commits may stall in a partition. No time is stated | `commit_gaps`, `errors`, `processes` | No coordinator goes 10 s without a commit. No node exits by itself, and each becomes ready |
+**In one run of 30 minutes on 72a028e5, with 233 faults and 180,245 requests, neither found a lost write, a wrong answer or a revived erased row. The run was not a clean pass:**
+287 transactions got a needless 40001, and the recorder's own timeout ended its last step. See [the violations](#violations).
 
 ## Method
 
-`record.py` runs 3 coordinators and 6 workers in 3 zones, and the simulated store with reads of 20 ms and writes of 50 ms. The store refuses 0.3% of the requests, and loses as many replies.
-Each process has its own network namespace, and a partition drops packets silently. Clients are never cut off, so they keep asking a coordinator that is. The nodes have 2 threads, heaps of 2 GiB or 1,500 MiB,
-and `--warm-up 0`. There are 38 client processes, and the largest table has about 600,000 rows.
+Both ran at once, each on its own cluster, on the simulated store with reads of 20 ms and writes of 50 ms. Nodes were killed, drained, paused, partitioned, and restarted with their own, an old or an empty disk.
+The full CI shared the 32 vCPUs: the load's median was 173, and its maximum 273.
 
-A fault starts 2 to 5 s after the last one's nodes are ready, and lasts 0.5 to 12 s. The 32 faults of a cycle kill, drain, pause or partition a worker, a coordinator, the leader, a zone, the store, all coordinators or all nodes.
-A partition is total, from the store, from the peers, or one-way. In five of them, a second fault hits another node during a first one of 18 s. A restarted node gets its own disk, an older copy, or none.
-
-The checks of the ledger, of the final tables and of the upserts use only the clients' clocks. The other models replay the commits in the order that Wharf reports, and `version_order` checks that order against real time.
-That is far cheaper than a search, and a false order would show as a wrong result.
-
-`corrupt.py` plants 32 violations in a record, one at a time, with at least one for each of the 24 checks. All were detected. A check that examines nothing fails too.
-
-## The final run
+| | A: [`wharf-tests/src/test/promises/`](../wharf-tests/src/test/promises) | B: a serial model of random transactions, not in this repository |
+|---|---|---|
+| Cluster | 3 coordinators and 4 workers in 3 zones. The store refuses 0.3% of the requests, and loses as many replies | 3 coordinators and 2 workers |
+| Faults | 120: 44 kills, 6 drains, 25 pauses, 45 partitions | 113: 34 kills, 12 drains, 28 pauses, 39 partitions |
+| Requests (statements or whole transactions) | 116,673 | 63,572 |
+| Commits | 40,800 acknowledged | 17,119 |
+| Unknown outcomes | 727 lost connections, and 6 times 08007 | 812 |
+| Kinds of request | Transfers; MERGE on 600,000 rows; batches that parse again; unexecuted portals; savepoints; upserts beside updates; keys; ERASE, domains, purges, RESTORE and REVERT; LIKE and dbt rebuilds under a policy; cursors; repeated ADD FILES; views; exports; backups | All DML, batches, COPY, savepoints and keys at both isolation levels, under a policy with a subquery; cancelled commits; rebuilds; column changes; ADD FILES; stored and incremental views; `last_known`; `VACUUM RETAIN '0 seconds'` |
+| Planted violations, in trial records | 47 of 47 detected, at least one for each of the 31 checks | 8 of 8 detected |
 
 ```sh
-python3 wharf-tests/src/test/promises/record.py DIR --seconds 1800 --seed 39
+python3 wharf-tests/src/test/promises/record.py DIR --seconds 1800 --seed 49 --workers 4
 python3 wharf-tests/src/test/promises/check.py DIR
 ```
 
-It ran once, from a clean build of 6434a52c, on 12 of the 32 vCPUs of a virtual machine. Other programs ran beside it, and the machine's load was 28 to 162.
-The engine changed once afterward, in dab1df21, which affects only plans for more than 32 workers. This run does not cover that change.
+## Results
 
-| Measure | Value |
-|---|---|
-| Faults | 132: 46 kills, 6 drains, 28 pauses and 52 partitions. Four kills were of the store, four of all coordinators and three of all nodes |
-| Restarted nodes | 90: 38 with an empty disk, 25 with an old one and 27 with their own |
-| Requests | 112,400, with 234,901 statements. A request is a statement or a whole transaction |
-| Acknowledged commits | 41,683. The keyed ones include 267 MERGEs of about 28,000 rows, 1,025 erasures, 125 RESTOREs and 126 REVERTs |
-| Unknown outcomes | 551 requests lost their connection, and 2 got 08007 |
-| Idempotency keys | 657 repetitions of a committed key, and 174 uses of `RESOLVE` |
-| Errors of faults | 279 times 57P03, all on an isolated coordinator, or while the store was paused and the leader killed. 7 times 58030: six purges, and a read on an isolated coordinator |
-| Succeeded although a worker's fault began meanwhile | 39 large results, 10 exports, 20 runs of `OPTIMIZE FULL` and 81 writes of the large table |
-| Sampled plans | 836 used a declared view, 646 an automatic one and 52 the buckets |
-| Purges | 28 searches found none of 428 purged persons, and all 84 live ones that they looked for |
-| Backups | All 30 were restored and matched. The final `verify` found no damage |
-| Longest gap between reads | 2.9 s, after a zone's partition healed |
-| Longest gap between commits | 6.1 s, after a restart of all nodes |
-| From a coordinator's start to `/ready` | A median of 14 s, and at most 23 s. The gaps do not count this time |
+P1 to P8 are the promises of [the guarantees](../docs/guarantees.md). The figures count what each check examined.
 
-| Check | Examined | Check | Examined | Check | Examined |
-|---|--:|---|--:|---|--:|
-| `ledger_snapshots` | 16,811 | `upsert_batches` | 3,431 | `purges` | 831 |
-| `ledger_real_time` | 16,811 | `shipment_writes` | 3,326 | `backups` | 61 |
-| `write_outcomes` | 70,245 | `views` | 14,920 | `audit_log` | 8,460 |
-| `version_order` | 133,103 | `buckets` | 7,503 | `access` | 7,818 |
-| `idempotency_keys` | 13,315 | `shipment_versions` | 705 | `errors` | 112,400 |
-| `serializability` | 10,956 | `large_results` | 155 | `read_gaps` | 13,775 |
-| `merge_cardinality` | 478 | `exports` | 710 | `commit_gaps` | 12,876 |
-| `unique_keys` | 15,861 | `erase_domain` | 2,226 | `processes` | 193 |
+| Promise | A | B | Violations |
+|---|---|---|--:|
+| P1, P2: an acknowledged write survives and is seen; any other is whole or absent | 15,657 reads, 64,113 outcomes, 136,525 versions | 19,393 outcomes, 78,268 fresh reads | 0 |
+| P2 after a Parse, Bind or savepoint | 4,380 outcomes, 3,373 reads of upsert batches | In the outcomes | 0 |
+| P3: one snapshot | 15,657 reads | 91,373 results, 7,502 pinned snapshots, 3,221 past versions | 0 |
+| P4: a serial order | 2,797 row counts, 9,783 counters, 699 checks of updates beside upserts | 42,538 results at their commits | 0 |
+| P5: MERGE refuses several source rows | 449 | | 0 |
+| P6, P8: compaction and retried tasks change no result | 7,176 lookups and joins, 693 digests | In the results; no orphan among 1,069 files | 0 |
+| P7: reads continue, and commits resume | 13,025 read gaps of at most 4.4 s, 11,561 commit gaps of at most 6.2 s | 28,613 reads | 0 |
+| Idempotency keys | 12,850 keys, 602 repetitions, 164 uses of RESOLVE | 984 retries | 0 |
+| Unique keys | 15,306 | In the results | 0 |
+| An erased key never returns | 2,635 reads of a domain; 8,226 checks across 739 erasures and 37 acknowledged rebuilds | | 0 |
+| No object holds a purged row | 1,265 searched values. The searches found 64 of 75 live controls | | 0 |
+| Cursors, large results and exports are complete | 2,793, 136 and 616 | | 0 |
+| ADD FILES adds each file once | 1,487, with 409 files and 69 rebuilds | In the results | 0 |
+| A view gives the table's answer | 14,254 | In the results | 0 |
+| The newest privileges and policies apply; the audit log is complete | 7,500 and 8,229 | | 0 |
+| A restored backup is one snapshot, without later erasures | 25 backups | | 0 |
+| Each error has a documented cause | 116,673 requests, 142 causes | 3,542 conflicts and duplicates, 1,933 other errors | **287** |
+| Nodes stay up, and clients and tools finish | 171 | No exit; `verify` found no damage | **1** |
 
-The nodes logged six lines of the level ERROR, all about an executor or a connection pool that had been shut down.
+## Violations
+
+| Count | What happened | Explanation |
+|--:|---|---|
+| 286 | A transaction under a policy with a subquery got 40001, although no row that its conditions match had changed | The [known issue](bugs/open-needless-conflicts.md) of computed conditions. Each had a concurrent change of a row that matches once such conditions are dropped |
+| 1 | An `INSERT ... SELECT` with `val % 97 = 70` got 40001, although no matching row differed between the snapshots | **New, and open.** The winner's batch upserted one key twice, and only the intermediate value, 6666, matched. It repeats without faults, also on f031c429, and not with another intermediate value. Nothing was applied |
+| 1 | A's last client did not finish within the recorder's 120 s | Its purges took 62 s, and its own search of the store 39 s, so its `verify` was killed after 18 s. All final reads had finished. Run afterward on the same store, `verify --skip-history` took 36 s and found no damage |
+
+The trials before the run found that a write which lost to a rebuild [got 72000 instead of 40001](bugs/rebuild-conflict-reported-as-expiry.md). That was fixed before 72a028e5.
+They also showed three documented errors that A's new checks did not yet accept: 72000 for an unpinned cursor after an ERASE, 40001 for a pinned read of a rebuilt table under a policy, and 55000 for
+`VACUUM DROPPED` beside an older reservation. The first cursor now pins its snapshot, and the other two are accepted. No check changed after the run began.
 
 ## Earlier runs
 
-These had 8 cores that other programs shared, on a machine with a load of 40 to 150. None found a wrong answer or a lost write.
+A run of 30 minutes on 6434a52c passed the 24 checks of that time, with 132 faults and 112,400 requests.
+
+The shorter ones below had 8 cores that other programs shared, on a machine with a load of 40 to 150. None found a wrong answer or a lost write.
 
 | Seconds | Faults | Requests | Result |
 |--:|--:|--:|---|
@@ -114,10 +87,9 @@ The recorder now passes `--allow-unproven-erasures`, and the check still require
 
 ## Not covered
 
-- **Orphans,** the second half of P8. The history checker counts them.
-- **Nodes' caches after a purge,** and values other than the searched column. An old disk that returns under the same path is outside that promise.
-- **Separate machines, power loss, clock jumps, slow disks, Amazon S3 and MinIO.** A killed store keeps the operating system's cache. No node lost its proof of exit, so `declare-stopped` was never needed.
-- **Scale.** The tables are small, the load is about 60 requests a second, and nothing spills.
-- **The default warm-up,** `last_known`, stored views, schema changes other than buckets, table rebuilds, `ADD FILES`, the Iceberg catalog, column privileges, LDAP, TLS, workload limits and rolling restarts without failures.
-- **Needless errors.** 40001 is accepted from any write that reads, and 72000 from any request on a table that the run purges. A request on a coordinator that a fault targets may fail with any documented code of a fault.
-- **The promises about SQL's results, formats and clients,** which no fault changes. Other [tests](../docs/testing.md) cover them.
+- **Nodes' caches after a purge,** and values other than the searched column. The search misses a value that compression has split, as it probably did for one live control in each search of the rebuilt table.
+- **Separate machines, power loss, clock jumps, slow or full disks, Amazon S3, MinIO and versioned buckets.** A killed store keeps the operating system's cache.
+- **Scale.** The tables are small, and each cluster had 35 to 65 requests a second.
+- **Upgrades, the Iceberg catalog, column privileges, LDAP, TLS, workload limits, the default warm-up,** drivers other than psycopg, rewritten adopted files, and restores without `--allow-unproven-erasures`.
+- **Some needless errors.** A accepts 40001 from most writes that read, and 72000 for any past version of a purged table. B accepts 40001 beside any DDL.
+- **The promises about SQL's results and formats,** which no fault changes. Other [tests](../docs/testing.md) cover them.

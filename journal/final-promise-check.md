@@ -62,6 +62,17 @@ The trials before the run found that a write which lost to a rebuild [got 72000 
 They also showed three documented errors that A's new checks did not yet accept: 72000 for an unpinned cursor after an ERASE, 40001 for a pinned read of a rebuilt table under a policy, and 55000 for
 `VACUUM DROPPED` beside an older reservation. The first cursor now pins its snapshot, and the other two are accepted. No check changed after the run began.
 
+## The bug scripts
+
+On 72a028e5, all 126 scripts of the round's bugs passed, without their controls. Of the 130 regression scripts of the second release, 118 passed. The other 12 end in the same way on f031c429:
+
+| Count | Why |
+|--:|---|
+| 6 | They set an idempotency key outside the transaction of its write, which is refused and ends the session |
+| 4 | They expect a data file for a few rows, or the earlier layout of the log |
+| 1 | It drops a table with erasures, which is refused |
+| 1 | After a commit under a clock that was a year ahead, it does not run `ALTER SYSTEM RESET CLOCK`. `AS OF now()` fails with 72000 and names that command, and the purge deadline shows 395 days |
+
 ## Earlier runs
 
 A run of 30 minutes on 6434a52c passed the 24 checks of that time, with 132 faults and 112,400 requests.

@@ -43,7 +43,8 @@ The last two have their own cluster, and take about a second. Its first round of
 
 ## A run on an overloaded machine
 
-A full run at 4ce906c6 shared its 32 cores with the final promise check and four bug scripts at a time, at a load of about 120. Two tests failed:
+A full run at 4ce906c6 shared its 32 cores with the final promise check and four bug scripts at a time, at a median load of 173. Three tests failed:
 
 - `HistoryTest`: after a restart with an empty disk, a coordinator committed again only after about a minute, and the step missed its limit of 90 s. The other coordinator kept committing. That step took 27 and 34 s in two other runs. It is the README's known issue of saturated cores, and nothing was changed.
 - `ConsoleHistoryTest`: a statement that runs until its timeout was not the first by CPU time in the history. It probably got little CPU in its 1.5 s. Its timeout is now 6 s.
+- `clock_moves_in_daily_steps.py` printed nothing, so it probably reached the runner's timeout of 300 s. It started 12 coordinators, which takes over two minutes of CPU time. Its two cases are now two scripts, with the same steps and checks. No second reader has seen these two changes.

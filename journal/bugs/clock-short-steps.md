@@ -14,6 +14,6 @@ A correction that undoes such a step may be 27 hours longer. While an uncorrecte
 
 **Cost.** More of the clocks that are set back into a stop pass for a correction. A coordinator whose clock is over 15 minutes behind refuses the times of an idle period whose end it has not reached.
 
-**Left.** A wrong clock that makes several steps of at most 27 hours leaves the log of an idle warehouse. `clock_moves_in_daily_steps.py` showed that, and passes since [running time](../running-time.md).
+**Left.** A wrong clock that makes several steps of at most 27 hours leaves the log of an idle warehouse. `clock_moves_in_daily_steps.py`, `clock_returns_in_daily_steps.py` showed that, and passes since [running time](../running-time.md).
 
 **Test.** `ClockCorrectionTest.clockThatWentAheadAgainByShortStepIsCorrected`, `refusesSkippedTimeWhileLogIsAheadOfClock` and `refusesExpiredTimeIfClockOfOldestVersionReturnedInTwoSteps`.
